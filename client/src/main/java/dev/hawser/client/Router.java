@@ -187,7 +187,7 @@ final class Router implements NodeChannel.Observer {
     /** The node that acknowledges appends to the call's shard, unless that is the channel's. Otherwise 0. */
     private int otherLeader(NodeChannel channel, PendingCall call) {
         int leader = call.isAppend() && call.pinned == 0 && call.attempts == 1
-                ? routingTable.seenLeader(call.shard)
+                ? routingTable.leaders.proven(call.shard)
                 : 0;
         return leader == channel.node() ? 0 : leader;
     }
@@ -285,7 +285,7 @@ final class Router implements NodeChannel.Observer {
             channel.appends.acknowledged(ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {
-            routingTable.acknowledgedBy(call.shard, channel.node());
+            routingTable.leaders.acknowledged(call.shard, channel.node(), call.sentAt, ioThread.now());
         }
         if (call.request instanceof Request.Routes && !call.probe) {
             witnesses.offered(channel, Objects.requireNonNull(call.answeredBy), reply);
@@ -394,7 +394,7 @@ final class Router implements NodeChannel.Observer {
 
     private void tryNext(PendingCall call, int node) {
         if (call.isAppend()) {
-            routingTable.mayLead(call.shard, node);
+            routingTable.leaders.guess(call.shard, node);
         } else {
             call.hint = node;
         }

@@ -8,8 +8,6 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +30,7 @@ final class RoutingTable {
     private static final int QUICK_ATTEMPTS = 3;
 
     final Detours detours;
+    final Leaders leaders;
     private final Shared shared;
     private final Io io;
     private final NodeChannel.Observer observer;
@@ -43,11 +42,9 @@ final class RoutingTable {
     /** Every channel that can have a connection, those to nodes that have left included until they have closed. */
     private final Set<NodeChannel> dialled = new LinkedHashSet<>();
     private final Map<Integer, List<Integer>> witnessShards = new HashMap<>();
-    private final BitSet seenToLead = new BitSet();
     private @Nullable ProvenRoutes proven;
     private Reply.@Nullable Routes hints;
     private List<Integer> nodes = List.of();
-    private int[] leaders = new int[0];
     private int revision;
 
     RoutingTable(Shared shared, Io io, NodeChannel.Observer observer) {
@@ -55,6 +52,7 @@ final class RoutingTable {
         this.io = io;
         this.observer = observer;
         detours = new Detours(io, shared.passes(), observer, this::keyFloor);
+        leaders = new Leaders(shared.leaders());
         taste = io.random().nextInt() | 1;
         shared.seeds().forEach(address -> seeds.add(newLink(0, address)));
     }
@@ -145,7 +143,6 @@ final class RoutingTable {
             }
         });
         addUnproven(hints == null ? List.of() : hints.nodes());
-        leaders = Arrays.copyOf(leaders, proven == null ? 0 : map().shardCount());
         witnessShards.clear();
         detours.relink(channels);
         for (NodeChannel channel : List.copyOf(dialled)) {
@@ -204,21 +201,6 @@ final class RoutingTable {
                             && sets.add(Set.copyOf(map().seating(shard).generations().get(0))))
                     .limit(1 + MAX_WITNESS_SHARDS).boxed().toList();
         });
-    }
-
-    /** Where the shard's appends now go, if one has been acknowledged there. Otherwise 0. */
-    int seenLeader(int shard) {
-        return seenToLead.get(shard) ? leaders[shard] : 0;
-    }
-
-    void acknowledgedBy(int shard, int node) {
-        leaders[shard] = node;
-        seenToLead.set(shard);
-    }
-
-    void mayLead(int shard, int node) {
-        seenToLead.set(shard, node == seenLeader(shard) && node != 0);
-        leaders[shard] = node;
     }
 
     /** The candidate for a call that comes after {@code node}, or 0 if there are none. */
@@ -295,7 +277,7 @@ final class RoutingTable {
 
     private int favourite(PendingCall call) {
         if (call.isAppend()) {
-            return leaders[call.shard];
+            return leaders.likely(call.shard);
         }
         int near = shared.options().nearNode();
         if (near != 0 && call.lastNode == 0 && candidates(call).contains(near)) {

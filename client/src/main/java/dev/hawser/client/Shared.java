@@ -11,11 +11,13 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param retirements those that the profile knows of
  * @param lastAnswers by address
+ * @param leaders by shard
  */
 record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
-        Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers) {
+        Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers,
+        Map<Integer, Leaders.Seen> leaders) {
     Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
         this(cluster, seeds, retirements, options, locations, new Passes(),
-                new AtomicLong(), new ConcurrentHashMap<>());
+                new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 }
