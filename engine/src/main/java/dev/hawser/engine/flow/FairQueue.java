@@ -34,6 +34,11 @@ public final class FairQueue {
     private static final long STANDING_NANOS = 10_000_000;
     /** A tenant that has had the node to itself for this long delays nobody here, and is held back less. */
     private static final long ALONE_NANOS = 1_000_000_000;
+    /**
+     * So is every tenant while many have waited that long, and for a while after. Commits are then slow whatever one of them
+     * does, and the heaviest would wait out their deadlines behind a window that protects nobody.
+     */
+    private static final long CROWDED_NANOS = 3_000_000_000L;
     private static final long LEAST_WINDOW_BYTES = 3 << 20;
     /** With one more append of the largest size, this bounds what a catch-up message must be able to hold. */
     private static final long SHARD_BYTES = 4 << 20;
@@ -105,6 +110,7 @@ public final class FairQueue {
     private long servedAppends;
     private @Nullable Payer lastTenant;
     private long sharedUntil;
+    private long crowdedUntil;
 
     /** {@code later} runs a task once the caller has returned. */
     public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, Executor later) {
@@ -114,6 +120,7 @@ public final class FairQueue {
         this.storeHasRoom = storeHasRoom;
         this.later = later;
         sharedUntil = clock.getAsLong();
+        crowdedUntil = sharedUntil;
         commitTime = new CommitTime(settings.flushWaitMicros(), sharedUntil);
     }
 
@@ -159,7 +166,7 @@ public final class FairQueue {
         long share = proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : leastTenantBytes);
         return account.proposedBytes < windowBytes / 3
                 && (account.proposedBytes < Math.max(leastTenantBytes + account.window, share)
-                        || clock.getAsLong() - sharedUntil >= 0);
+                        || clock.getAsLong() - sharedUntil >= 0 || clock.getAsLong() - crowdedUntil < 0);
     }
 
     /** Such a tenant would always use its room for bursts, which would lengthen the queue and so raise its share again. */
@@ -313,7 +320,12 @@ public final class FairQueue {
     /** Forgets the windows of tenants that are idle, and now and then of all. */
     public void eachSecond() {
         accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
-        if (commitTime.beginsAge(clock.getAsLong())) {
+        long now = clock.getAsLong();
+        if (waitingSince.values().stream().filter(since -> now - since > ALONE_NANOS).count() > SHARES) {
+            crowdedUntil = now + CROWDED_NANOS;
+            accounts.values().forEach(this::offerTurn);
+        }
+        if (commitTime.beginsAge(now)) {
             // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one. Even
             // its least window keeps one up, if its neighbours leave little.
             accounts.values().forEach(each -> each.window = hasStandingBacklog(each) ? -leastTenantBytes / 2 : 0);
