@@ -5,15 +5,15 @@ package dev.hawser.engine.liveness;
  * would take and shed its shards for ever, so the time doubles with each relapse.
  */
 final class Backoff {
-    private static final int MAX_DOUBLINGS = 7;
-
     private final long shortestNanos;
+    private final int mostDoublings;
     private NodeHealth held = NodeHealth.WELL;
     private long until;
     private int relapses = -1;
 
-    Backoff(long shortestNanos, long now) {
+    Backoff(long shortestNanos, int mostDoublings, long now) {
         this.shortestNanos = shortestNanos;
+        this.mostDoublings = mostDoublings;
         until = now;
     }
 
@@ -24,8 +24,8 @@ final class Backoff {
         }
         if (found != NodeHealth.WELL && !found.outranks(held)) {
             if (held == NodeHealth.WELL) {
-                boolean soon = now - until < shortestNanos << MAX_DOUBLINGS;
-                relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
+                boolean soon = now - until < shortestNanos << mostDoublings;
+                relapses = soon ? Math.min(relapses + 1, mostDoublings) : 0;
             }
             held = found;
             until = now + (shortestNanos << relapses);

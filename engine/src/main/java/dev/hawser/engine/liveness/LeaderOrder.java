@@ -2,6 +2,7 @@ package dev.hawser.engine.liveness;
 
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.liveness.NodeHealth.Standing;
+import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
@@ -16,18 +17,24 @@ public final class LeaderOrder {
     /** The same on every node and in every set, so that sets which share nodes also share leaders. */
     private static final Comparator<Integer> BY_HASH = Comparator.comparingLong(LeaderOrder::hash);
 
+    /** One member can win so many shards in one wave of elections, and lead them. */
+    private static final int FEW_SHARDS_PER_NODE = 64;
+
+    private final Loop loop;
     private final FailureDetector view;
     private final Comparator<Integer> bestFirst;
 
-    public LeaderOrder(FailureDetector view) {
+    public LeaderOrder(Loop loop, FailureDetector view) {
+        this.loop = loop;
         this.view = view;
         bestFirst = Comparator.comparing(this::standing, Comparator.reverseOrder());
     }
 
-    /** A busy member takes its share of a failover, since elections that crowd onto the others are slow, and split. */
+    /** A busy member takes its share of a large failover, since elections that crowd onto the others are slow, and split. */
     private Standing standing(int node) {
         Standing standing = view.health(node).standing();
-        return standing == Standing.BUSY ? Standing.ABLE : standing;
+        boolean large = loop.directory.shardCount() > FEW_SHARDS_PER_NODE * loop.directory.topology().nodes().size();
+        return standing == Standing.BUSY && large ? Standing.ABLE : standing;
     }
 
     /** The voters that are staying, whatever their health. The first is the shard's home. */

@@ -29,7 +29,7 @@ public final class Succession implements Elections {
     public Succession(Loop loop, FailureDetector view) {
         this.loop = loop;
         this.view = view;
-        order = new LeaderOrder(view);
+        order = new LeaderOrder(loop, view);
         campaigns = new CampaignWindow(loop.settings.cores(), new Timing(loop.timeouts.failure()).patience() / 2);
     }
 

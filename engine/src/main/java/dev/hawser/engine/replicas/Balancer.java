@@ -64,7 +64,7 @@ public final class Balancer {
         this.succession = succession;
         loop = shards.loop;
         view = shards.failureDetector;
-        order = new LeaderOrder(view);
+        order = new LeaderOrder(loop, view);
         rooms = new RoomForecast(loop, view, hosted);
         planAt = loop.now();
         balanceAt = planAt;

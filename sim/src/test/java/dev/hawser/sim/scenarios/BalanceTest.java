@@ -144,6 +144,18 @@ class BalanceTest {
         });
     }
 
+    @Test
+    void aBusyMemberIsNotElectedWhileOthersCanBe() {
+        play(boxes -> {
+            Stage s = boxes.s;
+            boxes.idle.put(s.b, 0.0);
+            boxes.load(25);
+            s.a.kill();
+            s.never(SECOND, "B leads", () -> boxes.led(s.b) > 0);
+            assertEquals(SHARDS, s.nodes.stream().mapToLong(boxes::led).sum());
+        });
+    }
+
     private static void throttle(Stage s, Machine node) {
         for (int i = 0; i < 15; i++) {
             node.boot().pause(true);
