@@ -213,7 +213,8 @@ public final class Balancer {
             case HOMEWARD -> "that node is first in their order, and is fit again";
             case RELIEF -> "this node is busy, and that one has more room";
         });
-        handOver.start(transfer.to, own.grade() == Grade.FOLLOWS_ONLY);
+        // A node that is overrun can take seconds to read the acks for its last entries, which its successor has long had.
+        handOver.start(transfer.to, own.grade() == Grade.FOLLOWS_ONLY || view.isOverrun());
         shards.timers.markDue(transfer.shard.id);
         loop.runDeferred();
         return true;
