@@ -34,7 +34,9 @@ public final class SelfCheck {
     private final long startedAt;
     /** A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay. */
     private final long harmless;
-    private final Backoff backoff;
+    private final Backoff unfit;
+    /** Being busy comes and goes, which must not lengthen a worse verdict. Its cause takes long to show that it has gone. */
+    private final Backoff busy;
     private final Pauses pauses;
     private final Delays syncs = new Delays();
     private final Delays latenesses = new Delays();
@@ -56,7 +58,8 @@ public final class SelfCheck {
         timeouts = loop.timeouts;
         startedAt = loop.now();
         harmless = Math.max(timeouts.failure() / 60, 8 * 1000 * loop.settings.maxLingerMicros());
-        backoff = new Backoff(timeouts.shortestBackoff(), startedAt);
+        unfit = new Backoff(timeouts.shortestBackoff(), 7, startedAt);
+        busy = new Backoff(ROOM_MEMORY_NANOS, 4, startedAt);
         pauses = new Pauses(timeouts.failure());
         settledAt = startedAt + timeouts.shortestBackoff();
         checkedAt = startedAt;
@@ -86,7 +89,10 @@ public final class SelfCheck {
             congestedUntil = now + timeouts.failure();
         }
         boolean congested = congestedUntil - now > 0;
-        NodeHealth health = backoff.hold(reasonToShed(delay, portUnreachable, peers), now);
+        NodeHealth health = unfit.hold(reasonToFollow(delay, portUnreachable, peers), now);
+        if (health == NodeHealth.WELL) {
+            health = busy.hold(isShortOfRoom(peers) ? NodeHealth.BUSY : NodeHealth.WELL, now);
+        }
         Store.Health disk = loop.store.health();
         if (disk == Store.Health.FAILED || diskStill >= timeouts.failure()) {
             health = NodeHealth.DISK_STUCK;
@@ -125,7 +131,8 @@ public final class SelfCheck {
     /** Finds whether the node is overrun. Takes its habitual pause, and returns it unless that is part of being so. */
     private long judgeCores(Vitals vitals, long pause) {
         MachineLoad load = loop.platform.machineLoad();
-        boolean full = load.idle() < NO_IDLE;
+        // With more cores the loop fills before they do, so peers that seem to have room may have none.
+        boolean full = load.idle() < NO_IDLE && load.cores() < 2;
         // A host throttles a machine that uses its whole share. Such pauses end with the load, so room is the remedy.
         boolean throttled = full && pause > 0 && load.isThrottled();
         // One long wait is a collection, and full cores may only be compiling. With both, and twice, a queue is growing.
@@ -146,8 +153,8 @@ public final class SelfCheck {
         room = Math.clamp(room + change, -1, 1);
     }
 
-    /** The worst reason to give shards away, or {@link NodeHealth#WELL}. */
-    private NodeHealth reasonToShed(long delay, boolean portUnreachable, List<Condition> peers) {
+    /** The worst reason to give all shards away, or {@link NodeHealth#WELL}. */
+    private NodeHealth reasonToFollow(long delay, boolean portUnreachable, List<Condition> peers) {
         long now = loop.now();
         if (delay <= harmless || peers.isEmpty()
                 || delay / TIMES_SLOWER <= median(peers.stream().mapToLong(Condition::delay))) {
@@ -162,10 +169,14 @@ public final class SelfCheck {
                     ? NodeHealth.SLOW_LINKS
                     : delay == syncDelay ? NodeHealth.SLOW_DISK : NodeHealth.PAUSES;
         }
+        return NodeHealth.WELL;
+    }
+
+    private boolean isShortOfRoom(List<Condition> peers) {
         double usualRoom = usualRoom(peers.stream().mapToDouble(Condition::room));
         // It stays busy until it has made up half of the margin.
         double margin = previous == NodeHealth.BUSY ? BUSY_MARGIN / 2 : BUSY_MARGIN;
-        return room < TIGHT_ROOM && room < usualRoom - margin ? NodeHealth.BUSY : NodeHealth.WELL;
+        return room < TIGHT_ROOM && room < usualRoom - margin;
     }
 
     /** The median, so that one liar makes nobody busy. It is NaN if there are none, or one does not say. */
