@@ -32,10 +32,10 @@ final class Leaders {
         return last == null ? 0 : last.node;
     }
 
-    /** The node to try, if it has acknowledged an append. Otherwise 0. */
-    int proven(int shard) {
+    /** The node to try, if it first acknowledged an append after that time. Otherwise 0. */
+    int newSince(int shard, long time) {
         Seen last = seen.get(shard);
-        return last != null && last.node == likely(shard) ? last.node : 0;
+        return last != null && last.at - time > 0 && last.node == likely(shard) ? last.node : 0;
     }
 
     void guess(int shard, int node) {

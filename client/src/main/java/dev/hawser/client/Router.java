@@ -184,11 +184,9 @@ final class Router implements NodeChannel.Observer {
         }
     }
 
-    /** The node that acknowledges appends to the call's shard, unless that is the channel's. Otherwise 0. */
+    /** The node that has taken an append's shard over since it began, unless that is the channel's. Otherwise 0. */
     private int otherLeader(NodeChannel channel, PendingCall call) {
-        int leader = call.isAppend() && call.pinned == 0 && call.attempts == 1
-                ? routingTable.leaders.proven(call.shard)
-                : 0;
+        int leader = call.isAppend() ? routingTable.leaders.newSince(call.shard, call.startedAt) : 0;
         return leader == channel.node() ? 0 : leader;
     }
 

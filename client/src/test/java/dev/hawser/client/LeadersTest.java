@@ -17,10 +17,12 @@ class LeadersTest {
         one.acknowledged(0, 1, 0, 10);
         one.guess(0, 2);
         other.acknowledged(0, 1, 20, 30);
-        assertEquals(List.of(2, 0, 1, 1), List.of(one.likely(0), one.proven(0), other.likely(0), other.proven(0)));
+        assertEquals(List.of(2, 0, 1, 1),
+                List.of(one.likely(0), one.newSince(0, 0), other.likely(0), other.newSince(0, 0)));
 
         other.acknowledged(0, 3, 40, 50);
-        assertEquals(List.of(3, 3), List.of(one.likely(0), one.proven(0)));
+        assertEquals(List.of(3, 3), List.of(one.likely(0), one.newSince(0, 0)));
+        assertEquals(0, one.newSince(0, 50));
     }
 
     @Test
