@@ -85,6 +85,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Retired keys that made a majority](retired-majorities.md), and [a review of that and other changes](retired-keys-review.md)
 - [Pages, token reads and HTTP: fewer copies and hand-offs](client-paths.md)
 - [A burst waits, and overload is refused](one-admission.md)
+- [Stalls on full boxes, and overload shed by the client](stalls-and-shedding.md)
 - [What stops a node of four cores](several-cores.md)
 - [One cycle for every node, and an index that keeps pace](one-cycle.md)
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
