@@ -96,7 +96,7 @@ public final class Blocks {
         HeldBlock taken = new HeldBlock(block, host.now());
         Replica[] addressed = new Replica[block.size()];
         Arrays.setAll(addressed, entry -> makers.get(entry).replica());
-        ReadAhead.of(addressed, Replica.DEPTHS, Replica::peekToAppend);
+        ReadAhead.of(addressed, ReplicaPeeks.DEPTHS, ReplicaPeeks::toAppend);
         BitSet[] skipped = new BitSet[set.others.length];
         Arrays.setAll(skipped, _ -> new BitSet(0));
         for (int entry = 0; entry < block.size(); entry++) {
@@ -122,7 +122,7 @@ public final class Blocks {
         for (int entry = 0; entry < addressed.length; entry++) {
             addressed[entry] = replicas.apply(block.shard(entry));
         }
-        ReadAhead.of(addressed, Replica.DEPTHS, Replica::peekToAppend);
+        ReadAhead.of(addressed, ReplicaPeeks.DEPTHS, ReplicaPeeks::toAppend);
         for (int entry = 0; entry < block.size(); entry++) {
             if (!message.skipped().get(entry)) {
                 Replica replica = replicas.apply(block.shard(entry));

@@ -89,7 +89,7 @@ final class HeldBlock {
 
     /** Each replica knows at once, since it must never report less than the block's ack will claim. */
     void synced() {
-        ReadAhead.of(replicas, 2, Replica::peekToSync);
+        ReadAhead.of(replicas, 2, ReplicaPeeks::toNoteSync);
         for (int entry = 0; entry < replicas.length; entry++) {
             Replica replica = replicas[entry];
             if (replica != null) {
@@ -147,7 +147,7 @@ final class HeldBlock {
         if (uncounted.isEmpty() && !syncIsUncounted) {
             return;
         }
-        ReadAhead.of(replicas, Replica.DEPTHS, Replica::peekToCount);
+        ReadAhead.of(replicas, ReplicaPeeks.DEPTHS, ReplicaPeeks::toCountAck);
         if (mayCommit() && !expected) {
             expected = true;
             host.expectCommits(shards);

@@ -7,7 +7,6 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.ReadAhead;
-import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
@@ -15,7 +14,6 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
-import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Configuration;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * {@link IncarnationState} and the roles do the rest.
  */
 public final class Replica {
-    /** Of the deepest peek at it. */
-    static final int DEPTHS = 4;
-
     final int shard;
     final Host host;
     final Observer observer;
@@ -241,55 +236,15 @@ public final class Replica {
         }
     }
 
-    /**
-     * Gives up an uncommitted tail that the disk has damaged, and with it the right to count in a majority.
-     *
-     * @param tip of the entry at {@code index}, which ends a sealed batch
-     */
-    public void loseEntriesAfter(long index, @Nullable SignedHead tip) {
-        if (index < log.last().index() && log.canCutAfter(index)) {
-            Roles.withdrew(this);
-            log.loseAfter(index, tip);
-            refundAfter(index);
-            ackTracker = new AckTracker(log, host.peers());
-            configurationChanged();
-            save(hardState.withLostData(true));
-            incarnationState.startOver();
-        }
-    }
-
-    /** Whether this replica lacks a position that is proved to be committed, and could start its log there. */
-    public boolean mayStartFrom(LogPosition end) {
-        if (leads() || end.term() > term || end.index() <= log.committedIndex()) {
-            return false;
-        }
-        // An entry that cannot be read may be that very one, and those after it may have been acked.
-        LogPosition mine = log.position(end.index());
-        return mine == null ? end.index() > log.lastIndex() : !mine.equals(end);
-    }
-
-    /** Any entries after the base's end are not of the committed chain, so nothing that is given up can be needed. */
-    public void startFrom(Base base) {
-        Invariant.check(mayStartFrom(base.end()), "a base takes the place only of a log that lacks its end");
-        Configuration before = log.committedConfiguration();
-        log.startFrom(base);
-        spilled = null;
+    /** For {@link LogResets}: the log has lost its tail, or begins anew. */
+    void logWasReset() {
         refundAfter(log.lastIndex());
         ackTracker = new AckTracker(log, host.peers());
         configurationChanged();
-        Roles.withdrew(this);
-        incarnationState.configurationChanged(before);
-        observer.committed(log.committedIndex());
-        reviewWaiting();
-        goOnFrom(base.end());
     }
 
-    /** For an entry in this log that is proved to be committed: asks the leader for what follows. */
-    public void goOnFrom(LogPosition end) {
-        commit(end.index());
-        if (role instanceof Follower follower && leader != 0) {
-            follower.goOnFrom(end.index());
-        }
+    void forgetSpilled() {
+        spilled = null;
     }
 
     void synced() {
@@ -335,7 +290,7 @@ public final class Replica {
         return spilled;
     }
 
-    private void reviewWaiting() {
+    void reviewWaiting() {
         if (seatedId == 0) {
             incarnationState.review();
         }
@@ -447,30 +402,8 @@ public final class Replica {
         return closed;
     }
 
-    /** For {@link ReadAhead}: what adding an entry reads. */
-    long peekToAppend(int depth) {
-        return depth == 0 ? peek() : log.peekToAppend(depth - 1) + role.peek(depth - 1) + ackTracker.peek(0);
-    }
-
-    /** The same for counting an ack. */
-    long peekToCount(int depth) {
-        if (depth == 0) {
-            return peek();
-        }
-        return log.peekToCommit(depth - 1) + (leads() ? ackTracker.peek(depth - 1) + role.peek(depth - 1) : 0);
-    }
-
-    /** The same for noting a sync. */
-    long peekToSync(int depth) {
-        return depth == 0 ? peek() : log.peekToCommit(0);
-    }
-
-    /** The same for {@link #propose}. */
-    public long peekToPropose(int depth) {
-        return depth == 0 ? peek() : role instanceof Leader leading ? leading.peekToPropose(depth - 1) : 0;
-    }
-
-    private long peek() {
+    /** For {@link ReplicaPeeks}: reads both ends of this object. */
+    long peek() {
         return term + ReadAhead.field(distrusted);
     }
 

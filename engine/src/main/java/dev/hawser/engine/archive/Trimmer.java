@@ -1,6 +1,7 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
@@ -71,12 +72,12 @@ final class Trimmer {
         Replica replica = shard.replica;
         LogPosition end = certificate.statement().end();
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
-            replica.goOnFrom(end);
-        } else if (replica.mayStartFrom(end)) {
+            LogResets.goOnFrom(replica, end);
+        } else if (LogResets.mayStartFrom(replica, end)) {
             fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), base -> {
-                if (base.end().equals(end) && replica.mayStartFrom(end) && inForce.getAsBoolean()) {
+                if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
                     loop.store.rebase(new StoredBase(certificate, base, end));
-                    replica.startFrom(base);
+                    LogResets.startFrom(replica, base);
                 }
             });
         }

@@ -1,5 +1,6 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
@@ -114,7 +115,7 @@ public final class Repairs {
             loop.<@Nullable SealedBatch>offload(() -> runIfSound(loop.store, place.shard, before), kept -> {
                 if (!shard.isDropped() && shard.replica.leads()
                         && (kept == null ? before == 0 : log.holds(kept.last().position()))) {
-                    shard.replica.loseEntriesAfter(before, kept == null ? null : kept.signedHead());
+                    LogResets.loseEntriesAfter(shard.replica, before, kept == null ? null : kept.signedHead());
                 }
             });
         }

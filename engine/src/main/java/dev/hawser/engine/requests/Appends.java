@@ -5,6 +5,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.ReplicaPeeks;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.history.Histories;
@@ -403,6 +404,7 @@ public final class Appends implements HostedShard.Listener {
         }
         return depth == 1
                 ? lane.peek() + proposed.size() + shard.firstCommit + (written == null ? 0 : written.term())
-                : shard.replica.peekToPropose(depth - 2) + (written == null ? 0 : written.peek()) + proposed.size();
+                : ReplicaPeeks.toPropose(shard.replica, depth - 2) + (written == null ? 0 : written.peek())
+                        + proposed.size();
     }
 }

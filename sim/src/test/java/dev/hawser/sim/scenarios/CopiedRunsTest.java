@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
+import dev.hawser.consensus.LogResets;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
@@ -287,7 +288,7 @@ class CopiedRunsTest {
             s.isolate(s.b);
             damage(s, s.b, victim);
             s.until("B cannot read it", () -> s.replica(s.b).log().position(victim.index) == null);
-            assertFalse(s.replica(s.b).mayStartFrom(end));
+            assertFalse(LogResets.mayStartFrom(s.replica(s.b), end));
             s.network.heal();
             s.d.start();
             s.e.start();
