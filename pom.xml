@@ -29,6 +29,7 @@
     <module>lab</module>
     <module>sim</module>
     <module>microbench</module>
+    <module>bench</module>
     <module>dist</module>
   </modules>
 
@@ -223,6 +224,14 @@
       <id>osx-x86_64</id>
       <activation><os><family>mac</family><arch>x86_64</arch></os></activation>
       <properties><accp.platform>osx-x86_64</accp.platform></properties>
+    </profile>
+    <!-- See bench/pom.xml. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>bench/peers/bookkeeper-pom.xml</module>
+        <module>bench/peers/kafka-pom.xml</module>
+      </modules>
     </profile>
     <!-- What ./hawser builds: no lint and no tests, in a folder that `mvn verify` never takes for its own work. -->
     <profile>

@@ -1,7 +1,6 @@
 import dev.hawser.lab.bench.Peer;
 import dev.hawser.lab.bench.PeerLoad;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,12 +28,13 @@ public class BookKeeperPeer implements Peer {
     /** The caller of an add sends its five copies, and one thread fell behind at about 15,000 a second. */
     private static final int SENDERS = 4;
 
-    private final List<ExecutorService> senders = Stream.generate(Executors::newSingleThreadExecutor).limit(SENDERS).toList();
+    private final List<ExecutorService> senders = Stream.generate(Executors::newSingleThreadExecutor).limit(SENDERS)
+            .toList();
     private final Map<Integer, LedgerHandle> ledgers = new HashMap<>();
     private BookKeeper client;
 
     public static void main(String[] args) {
-        System.exit(PeerLoad.run(new BookKeeperPeer(), new PrintWriter(System.out), new PrintWriter(System.err, true), args));
+        PeerLoad.runAndExit(new BookKeeperPeer(), args);
     }
 
     @Override
@@ -43,7 +43,8 @@ public class BookKeeperPeer implements Peer {
         client = new BookKeeper(Bookies.configure(new ClientConfiguration(), "bookkeeper-client.properties"));
         List<CompletableFuture<WriteHandle>> created = IntStream.of(shards)
                 .mapToObj(_ -> client.newCreateLedgerOp().withEnsembleSize(REPLICAS).withWriteQuorumSize(REPLICAS)
-                        .withAckQuorumSize(MAJORITY).withDigestType(DigestType.CRC32C).withPassword(NO_PASSWORD).execute())
+                        .withAckQuorumSize(MAJORITY).withDigestType(DigestType.CRC32C).withPassword(NO_PASSWORD)
+                        .execute())
                 .toList();
         for (int i = 0; i < shards.length; i++) {
             ledgers.put(shards[i], (LedgerHandle) created.get(i).get());

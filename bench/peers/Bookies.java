@@ -1,9 +1,9 @@
 import java.io.DataInputStream;
-import java.io.FileReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,7 +52,7 @@ final class Bookies {
             settings.put(store + "Type", "PKCS12");
             settings.put(store + "PasswordPath", KIT.resolve("tls.password").toString());
         }
-        try (var tuning = new FileReader(KIT.resolve("peers").resolve(file).toFile())) {
+        try (var tuning = Files.newBufferedReader(KIT.resolve("peers").resolve(file))) {
             settings.load(tuning);
         }
         settings.load(new StringReader(System.getProperty("settings").replace(' ', '\n')));

@@ -1,8 +1,8 @@
 import dev.hawser.lab.bench.Peer;
 import dev.hawser.lab.bench.PeerLoad;
-import java.io.FileReader;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +36,17 @@ public class KafkaPeer implements Peer {
     private Admin admin;
 
     public static void main(String[] args) {
-        System.exit(PeerLoad.run(new KafkaPeer(), new PrintWriter(System.out), new PrintWriter(System.err, true), args));
+        PeerLoad.runAndExit(new KafkaPeer(), args);
     }
 
     @Override
     public void open(int[] shards) throws IOException, InterruptedException, ExecutionException {
         Properties client = new Properties();
-        client.load(new FileReader(System.getProperty("client")));
-        partitions = IntStream.of(shards).mapToObj(shard -> new TopicPartition("events-" + shard % PRODUCERS, shard / PRODUCERS))
+        try (var settings = Files.newBufferedReader(Path.of(System.getProperty("client")))) {
+            client.load(settings);
+        }
+        partitions = IntStream.of(shards)
+                .mapToObj(shard -> new TopicPartition("events-" + shard % PRODUCERS, shard / PRODUCERS))
                 .toList();
         admin = Admin.create(client);
         while (admin.describeCluster().nodes().get().size() < REPLICAS) {
@@ -65,7 +68,8 @@ public class KafkaPeer implements Peer {
 
     @Override
     public Duration serverCpu() {
-        return brokers.stream().map(broker -> broker.info().totalCpuDuration().orElseThrow()).reduce(Duration.ZERO, Duration::plus);
+        return brokers.stream().map(broker -> broker.info().totalCpuDuration().orElseThrow()).reduce(Duration.ZERO,
+                Duration::plus);
     }
 
     @Override

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Only tells Maven which jars bench/kafka needs. It is no part of the build. -->
+<!-- Only tells Maven which jars bench/kafka needs. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.hawser</groupId>

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -86,25 +87,26 @@ final class Crowd {
     /** Over HTTPS, each connection repeats its request, or reads an endless reply. */
     void askHttp(int connections, Supplier<ByteBuf> requests) {
         Consumer<Channel> send = channel -> channel.writeAndFlush(requests.get().duplicate());
-        dial(connections, true, () -> List.of(new HttpResponseDecoder(), new Caller<HttpObject>(HttpObject.class, send) {
-            private int status;
+        dial(connections, true,
+                () -> List.of(new HttpResponseDecoder(), new Caller<HttpObject>(HttpObject.class, send) {
+                    private int status;
 
-            @Override
-            protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-                if (part instanceof HttpResponse head) {
-                    status = head.status().code();
-                    (status < 300 ? served : status == 429 ? overloaded : otherwiseRefused).increment();
-                    if ("close".equals(head.headers().get("connection")) && status >= 300) {
-                        context.close();
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+                        if (part instanceof HttpResponse head) {
+                            status = head.status().code();
+                            (status < 300 ? served : status == 429 ? overloaded : otherwiseRefused).increment();
+                            if ("close".equals(head.headers().get("connection")) && status >= 300) {
+                                context.close();
+                            }
+                        }
+                        if (part instanceof LastHttpContent && status < 300) {
+                            send.accept(context.channel());
+                        } else if (part instanceof LastHttpContent) {
+                            afterPause(context.channel(), () -> send.accept(context.channel()));
+                        }
                     }
-                }
-                if (part instanceof LastHttpContent && status < 300) {
-                    send.accept(context.channel());
-                } else if (part instanceof LastHttpContent) {
-                    afterPause(context.channel(), () -> send.accept(context.channel()));
-                }
-            }
-        }));
+                }));
     }
 
     /** Each connection sends these bytes once, and then either reads and forgets, or reads nothing. */
@@ -163,7 +165,10 @@ final class Crowd {
                         opened.pipeline().addLast((http ? httpTls : clientTls).newHandler(opened.alloc()));
                         handlers.get().forEach(opened.pipeline()::addLast);
                     }
-                }).connect(new InetSocketAddress(Site.HOST, http ? site.httpPort() : site.clientPort()), from).channel();
+                })
+                .connect(new InetSocketAddress(InetAddress.getLoopbackAddress(),
+                        http ? site.httpPort() : site.clientPort()), from)
+                .channel();
         channel.closeFuture().addListener(_ -> {
             closed.increment();
             afterPause(channel, () -> keepOpen(from, http, handlers));

@@ -100,7 +100,8 @@ final class Hog {
         all.put("http-monitoring", crowd -> crowd.askHttp(6000, inTurn(http("GET /metrics", key, ""),
                 http("GET /readyz", key, ""), http("GET /healthz", key, ""))));
         all.put("http-status", crowd -> crowd.askHttp(240, same(http("GET /status", site.profile("admin").key(), ""))));
-        all.put("http-heads", crowd -> crowd.sit(1500, true, true, join(("GET /" + "x".repeat(60_000)).getBytes(ISO_8859_1))));
+        all.put("http-heads",
+                crowd -> crowd.sit(1500, true, true, join(("GET /" + "x".repeat(60_000)).getBytes(ISO_8859_1))));
         all.put("http-wrong-key", crowd -> crowd.askHttp(2000, same(http("GET " + PATH + "/feed", "wrong", ""))));
         all.put("http-connections", crowd -> crowd.sit(19_000, true, true, http("GET /healthz", key, "")));
     }

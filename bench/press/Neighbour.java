@@ -106,8 +106,8 @@ final class Neighbour {
     }
 
     private void pace(int rate, long end, ExecutorService jobs, Result result, Job job) {
-        for (long next = System.nanoTime(); next < end;
-                next += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate)) {
+        for (long next = System
+                .nanoTime(); next < end; next += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate)) {
             long due = next;
             while (System.nanoTime() < due) {
                 LockSupport.parkNanos(due - System.nanoTime());
@@ -141,7 +141,8 @@ final class Neighbour {
 
     private List<Callable<?>> others() {
         return List.of(() -> post(40_000), () -> send(request(longStream + "/events?limit=200")),
-                () -> send(request(longStream + "/feed?limit=100")), () -> send(request(longStream + "/receipt?version=1")),
+                () -> send(request(longStream + "/feed?limit=100")),
+                () -> send(request(longStream + "/receipt?version=1")),
                 () -> client.atNode(1).read(TENANT, longStream, ReadOptions.forward().withLimit(200)),
                 this::followOnANewConnection, this::connectAfresh);
     }

@@ -43,7 +43,8 @@ final class Press {
             boolean served = early + result.failures() == 0;
             failed |= !dead.isEmpty() || !served;
             String verdict = !dead.isEmpty() ? "CRASH" + dead : !served ? "REFUSED" : result.inLimit() ? "ok" : "SLOW";
-            System.out.printf("%s %s %s failed %d hog %s%n", scenario, verdict, result, early + result.failures(), hogGot);
+            System.out.printf("%s %s %s failed %d hog %s%n", scenario, verdict, result, early + result.failures(),
+                    hogGot);
             if (!dead.isEmpty()) {
                 restart(dist, site, dead);
                 neighbour.run(warmUp.dividedBy(3));

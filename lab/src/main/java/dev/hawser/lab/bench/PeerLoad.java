@@ -6,6 +6,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -87,8 +88,14 @@ public final class PeerLoad implements Callable<Integer> {
         this.reports = reports;
     }
 
+    /** Runs as a process of its own, which it ends: the peer's threads would keep that alive. */
+    public static void runAndExit(Peer peer, String... args) {
+        System.exit(run(peer, new PrintWriter(System.out, false, StandardCharsets.UTF_8),
+                new PrintWriter(System.err, true, StandardCharsets.UTF_8), args));
+    }
+
     /** Prints a line of JSON for each step, as {@code hawser bench --json} does, and returns the exit code. */
-    public static int run(Peer peer, PrintWriter reports, PrintWriter errors, String... args) {
+    static int run(Peer peer, PrintWriter reports, PrintWriter errors, String... args) {
         return new CommandLine(new PeerLoad(peer, reports)).setErr(errors)
                 .setExecutionExceptionHandler((problem, _, _) -> {
                     if (!(problem instanceof CliException)) {
