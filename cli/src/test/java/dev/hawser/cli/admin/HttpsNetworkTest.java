@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
 import java.time.Instant;
 import java.util.Iterator;
@@ -115,6 +116,57 @@ class HttpsNetworkTest {
         Files.writeString(config, usual);
         cluster.start(3);
         cluster.awaitAtRest();
+    }
+
+    @Test
+    void theOperatorsCertificatesAreRenewedWhileANodeIsDown(@TempDir Path dir) throws Exception {
+        Authority renewer = Authority.create();
+        try (var own = new OperatedCluster(dir, 3, 1, Map.of())) {
+            String bearer = "Bearer " + own.ok("tenant create acme --json").json().get("key").asText();
+            for (int node = 1; node <= 3; node++) {
+                own.stop(node);
+                writeCertificate(own.bundle(node), OUTSIDER, 30 * 86_400);
+                Files.writeString(own.bundle(node).resolve("node.conf"),
+                        "https-certificate = fullchain.pem\nhttps-key = privkey.pem\n", StandardOpenOption.APPEND);
+                own.start(node);
+                own.awaitAtRest();
+            }
+
+            own.stop(3);
+            for (int node : new int[]{1, 2}) {
+                String address = address(own, node);
+                writeCertificate(own.bundle(node), renewer, 30 * 86_400);
+                own.await("the renewal is shown", () -> isTrusted(address, renewer));
+                assertFalse(isTrusted(address, OUTSIDER));
+                awaitAppend(own, address, renewer, bearer);
+            }
+
+            Path late = own.bundle(3);
+            Files.copy(own.bundle(1).resolve("fullchain.pem"), late.resolve("fullchain.pem"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            String refusal = assertThrows(IOException.class, () -> own.start(3)).getMessage();
+            assertTrue(refusal.contains("privkey.pem"), refusal);
+            writeCertificate(late, OUTSIDER, -3600);
+            own.start(3);
+            own.awaitSaying("fullchain.pem");
+            own.awaitAtRest();
+            writeCertificate(late, renewer, 30 * 86_400);
+            own.await("the renewal is shown", () -> isTrusted(address(own, 3), renewer));
+            awaitAppend(own, address(own, 3), renewer, bearer);
+            own.await("it is healthy", () -> own.run("status --check").exit() == 0);
+            assertEquals("111", own.ok("read acme s --raw --node 3").out());
+        }
+    }
+
+    private static void awaitAppend(OperatedCluster at, String address, Authority issuer, String authorization)
+            throws Exception {
+        HttpRequest append = request(address, "/v1/tenants/acme/streams/s/events")
+                .setHeader("Authorization", authorization)
+                .POST(HttpRequest.BodyPublishers.ofString("{\"events\": [{\"id\": \"" + address + "\", \"data\": 1}]}"))
+                .build();
+        try (HttpClient http = trusting(issuer)) {
+            at.await("an append at " + address, () -> send(http, append).statusCode() / 100 == 2);
+        }
     }
 
     @Test
@@ -219,8 +271,12 @@ class HttpsNetworkTest {
     }
 
     private static boolean isTrusted(Authority issuer) throws Exception {
+        return isTrusted(address(3), issuer);
+    }
+
+    private static boolean isTrusted(String address, Authority issuer) throws Exception {
         try (HttpClient http = trusting(issuer)) {
-            return send(http, request(address(3), "/healthz").build()).statusCode() == 200;
+            return send(http, request(address, "/healthz").build()).statusCode() == 200;
         } catch (SSLHandshakeException refused) {
             return false;
         }
@@ -238,7 +294,11 @@ class HttpsNetworkTest {
     }
 
     private static String address(int node) {
-        return cluster.running(1).engine().directory().topology().node(node).spec().http();
+        return address(cluster, node);
+    }
+
+    private static String address(OperatedCluster of, int node) {
+        return of.running(1).engine().directory().topology().node(node).spec().http();
     }
 
     private static HttpRequest.Builder request(String address, String path) {

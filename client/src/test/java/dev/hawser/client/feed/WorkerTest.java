@@ -59,6 +59,18 @@ class WorkerTest {
     }
 
     @Test
+    void aGroupCanStartAtTheEndAndLimitItsBatches() {
+        appendEverywhere();
+        appended.clear();
+        Worker worker = feeds.worker(GROUP.startingAtEnd().withLimit(2), () -> now).start();
+        appendEverywhere();
+        handled.addAll(worker.next(Duration.ZERO).events());
+        assertEquals(2, handled.size());
+        run(5, List.of(worker));
+        assertEquals(appended, Set.copyOf(handled));
+    }
+
+    @Test
     void anIdleGroupWritesNothingEvenWithSpareAndDeadWorkers() {
         List<Worker> workers = IntStream.range(0, WIDTH + 2).mapToObj(i -> join()).toList();
         appendEverywhere();
