@@ -66,6 +66,10 @@ public record ClientOptions(Duration timeout, int threads, long memoryBytes, @Nu
         return new ClientOptions(timeout, threads, memoryBytes, routes, node, retiredKeysAccepted, detours);
     }
 
+    /**
+     * Lets {@code keys enrol} reach a node that has only a retired key. It is off because the client then dials whoever
+     * stole such a key too. Never turn it on for a client that appends or reads: journal/procedures.md.
+     */
     public ClientOptions withRetiredKeysAccepted() {
         return new ClientOptions(timeout, threads, memoryBytes, routes, nearNode, true, detours);
     }

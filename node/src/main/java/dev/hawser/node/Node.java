@@ -83,33 +83,23 @@ public final class Node implements NodeContext, AutoCloseable {
         NativeEcdsa.install();
     }
 
-    /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
-    public static Node start(NodeConfig config) throws IOException {
-        return new Node(config, NodeThreads.forOneNode(config.networkThreads(), config.failureTimeout()), true,
-                Build.CURRENT,
-                System::currentTimeMillis);
-    }
-
-    /** Starts a node on threads that the caller closes, after the node. */
+    /** Starts a node on threads that the caller closes, after the node. Throws an error for the operator if it cannot. */
     public static Node start(NodeConfig config, NodeThreads threads) throws IOException {
         return start(config, threads, Build.CURRENT);
     }
 
     /** For tests of upgrades: the node acts as one of another build. */
     public static Node start(NodeConfig config, NodeThreads threads, Build build) throws IOException {
-        return new Node(config, threads, false, build, System::currentTimeMillis);
+        return new Node(config, threads, build, System::currentTimeMillis);
     }
 
     /** For tests of a suspended machine, whose wall clock gains on its monotonic one. */
     static Node start(NodeConfig config, NodeThreads threads, LongSupplier wallMillis) throws IOException {
-        return new Node(config, threads, false, Build.CURRENT, wallMillis);
+        return new Node(config, threads, Build.CURRENT, wallMillis);
     }
 
-    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads, Build build, LongSupplier wallMillis)
+    private Node(NodeConfig config, NodeThreads threads, Build build, LongSupplier wallMillis)
             throws IOException {
-        if (ownsThreads) {
-            onClose(threads);
-        }
         Alarms alarms = new Alarms(config.node());
         try {
             NodeFiles.secure(config, alarms::raise);

@@ -17,9 +17,6 @@ public interface Trims {
     /** The last committed entry after which the log has grown by so many bytes; at least {@link #trimmed}. */
     long lastOlderThan(int shard, long bytes);
 
-    /** About the size of the entries after one index and through another. */
-    long weigh(int shard, long after, long through);
-
     /** The log's size on the disk, and the free space. */
     long roomBytes() throws IOException;
 

@@ -37,8 +37,4 @@ public record MachineLoad(double cores, double idle, double stolen, double compi
     public double room() {
         return idle + (isThrottled() ? 0 : compiling) - stolen;
     }
-
-    public double idleCores() {
-        return cores * idle;
-    }
 }

@@ -7,7 +7,11 @@ import java.security.MessageDigest;
 
 /** Finishes digests begun by {@link Domain#begin()}, without allocating buffers. */
 public final class Sha256 {
-    /** The JDK's digest is the faster only once the optimising compiler has given it the processor's instructions. */
+    /**
+     * The signature library's digest is far faster in a JVM with no optimising compiler. It is off because the JDK's is
+     * the faster once that compiler has given it the processor's instructions. {@code cluster up} turns it on for a
+     * crowd of processes: journal/scale.md.
+     */
     private static final boolean NATIVE = Boolean.getBoolean("hawser.nativeDigests");
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
     private static final byte[] NOTHING = {};

@@ -33,8 +33,6 @@ public final class WatchedStore implements Store {
         /** How much of the log a crash must not take away. */
         public int synced;
         public int committed;
-        /** The log also lists what has been trimmed: this many entries. */
-        public int trimmed;
         public HardState syncedHardState = HardState.LOST;
         private int cuts;
     }
@@ -75,7 +73,6 @@ public final class WatchedStore implements Store {
         shadow.synced = shadow.log.size();
         shadow.committed = (int) saved.committed().index();
         shadow.syncedHardState = saved.hardState();
-        shadow.trimmed = (int) store.trims().trimmed(shard);
     }
 
     /** By shard. */
@@ -200,7 +197,6 @@ public final class WatchedStore implements Store {
             int cuts = ++shadow.cuts;
             unflushed.add(() -> shadow.synced = shadow.cuts == cuts ? length : shadow.synced);
         }
-        shadow.trimmed = (int) base.trimmed().index();
         store.rebase(base);
     }
 

@@ -25,7 +25,6 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
         StoreReader reader, SlotFile filters) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
-    private static final int SAMPLES = 8;
     private static final int FILTER_PARTS = 16;
 
     static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
@@ -62,18 +61,6 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
             }
         }
         return low;
-    }
-
-    @Override
-    public long weigh(int shard, long after, long through) {
-        long count = through - after;
-        int samples = Math.clamp(count, 0, SAMPLES);
-        long bytes = 0;
-        for (int sample = 0; sample < samples; sample++) {
-            Location location = reader.locateRun(shard, through - sample * count / samples);
-            bytes += location == null ? 0 : location.length();
-        }
-        return samples == 0 ? 0 : bytes / samples * count;
     }
 
     @Override
