@@ -94,5 +94,6 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A way round to a leader that the client cannot reach](way-round.md)
 - [Procedures that failed when they were followed](procedures.md)
 - [Trimming, and what a replica keeps](trimming.md)
-- [An hour with an archive, and what it costs](an-hour-with-an-archive.md)
+- [An hour with an archive](an-hour-with-an-archive.md)
+- [The cost of archiving](the-cost-of-archiving.md)
 - [The directory starts from a base](directory-base.md)

@@ -60,12 +60,11 @@ S3's documentation changed three things:
 
 | Documented | So |
 |---|---|
-| A bucket with Object Lock refuses an upload with no checksum. We had turned the SDK's off, for other servers' sake. | Every upload has `Content-MD5`. |
+| A bucket with Object Lock refuses an upload with no checksum. We had sent none, for other servers' sake. | Every upload has `Content-MD5`. |
 | Without `s3:ListBucket`, a missing key is 403 and not 404. | Nodes need that right, though they never list. |
 | Directory buckets take no path-style requests, and list in no order. | They are refused. |
 
-The SDK adds 8 MB to the tarball. A node with a folder or no archive loads none of its classes. Its mode `auto`, which a variable can choose, asks the
-metadata service for the region, and its HTTP client takes a proxy from the environment, so both are set in code.
+We began with the AWS SDK's client, and [kept only its signer](the-cost-of-archiving.md).
 
 ## Torture
 

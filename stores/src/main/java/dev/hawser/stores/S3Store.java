@@ -7,123 +7,70 @@ import dev.hawser.archive.store.StoreException.Kind;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.time.Duration;
+import java.net.UnknownHostException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
-/**
- * Objects under a prefix of an S3 bucket. It speaks to the endpoint that it is given and to no other host: every
- * setting that the SDK would otherwise seek in the environment, a profile or a metadata service is set here.
- */
+/** Objects under a prefix of an S3 bucket. It speaks to the endpoint that it is given, and to no other host. */
 public final class S3Store implements ObjectStore {
-    private static final Duration CONNECT = Duration.ofSeconds(5);
-    private static final Duration SILENCE = Duration.ofSeconds(20);
-    /** A socket has no timeout on writing, so an upload as a whole must keep up this rate. */
-    private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
     /** S3 may answer with no key and a token for more, as when it passes over deleted keys. */
     private static final int MAX_EMPTY_PAGES = 1000;
 
     private final String bucket;
     private final String prefix;
-    private final URI endpoint;
-    private final String region;
-    private final Supplier<S3Keys> keys;
-    private @Nullable S3Client client;
+    private final URI server;
+    private final S3Endpoint endpoint;
 
     /**
      * @param prefix empty, or ending in a slash
      * @param keys asked for each request, so that they can change
      */
-    public S3Store(URI endpoint, String region, String bucket, String prefix, Supplier<S3Keys> keys) {
-        this.endpoint = endpoint;
+    public S3Store(URI server, String region, String bucket, String prefix, Supplier<S3Keys> keys) {
+        this.server = server;
         this.bucket = bucket;
         this.prefix = prefix;
-        this.region = region;
-        this.keys = keys;
+        endpoint = new S3Endpoint(server, region, keys);
     }
 
-    /** Loading the SDK takes about a second, which the first call pays. */
-    private synchronized S3Client client() {
-        if (client == null) {
-            client = connect();
-        }
-        return client;
-    }
-
-    private S3Client connect() {
-        return S3Client.builder().endpointOverride(endpoint).region(Region.of(region)).forcePathStyle(true)
-                .credentialsProvider(() -> credentials(keys.get()))
-                // The mode "auto", which the environment can choose, asks the metadata service for the region.
-                .defaultsMode(DefaultsMode.STANDARD).dualstackEnabled(false).fipsEnabled(false)
-                // We check every byte ourselves, and many servers refuse the trailers that carry these.
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .overrideConfiguration(settings -> settings.defaultProfileFile(ProfileFile.aggregator().build())
-                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy()))
-                .httpClientBuilder(UrlConnectionHttpClient.builder().connectionTimeout(CONNECT).socketTimeout(SILENCE)
-                        .proxyConfiguration(
-                                proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
-                .build();
-    }
-
-    private static AwsCredentials credentials(S3Keys keys) {
-        return keys.token() == null
-                ? AwsBasicCredentials.create(keys.id(), keys.secret())
-                : AwsSessionCredentials.create(keys.id(), keys.secret(), keys.token());
+    private SdkHttpRequest.Builder request(SdkHttpMethod method, String name) {
+        return SdkHttpRequest.builder().method(method)
+                .encodedPath(SdkHttpUtils.urlEncodeIgnoreSlashes("/" + bucket + "/" + prefix + name));
     }
 
     /** One PUT: a multipart upload can fail inside a 200, and leaves parts that only a right to delete can clear. */
     @Override
     public void put(String name, Content content) {
-        Duration limit = SILENCE.plusSeconds(content.size() / LEAST_BYTES_PER_SECOND);
         try {
-            client().putObject(
-                    put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5(content))
-                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
-                    RequestBody.fromContentProvider(() -> stream(content), content.size(), "application/octet-stream"));
-        } catch (SdkException | UncheckedIOException e) {
+            SdkHttpRequest.Builder put = request(SdkHttpMethod.PUT, name).putHeader("If-None-Match", "*")
+                    .putHeader("Content-MD5", md5(content)).putHeader("Content-Type", "application/octet-stream");
+            new Body(endpoint.send(put, content)).close();
+        } catch (IOException e) {
             // The name is taken, perhaps by an earlier try of this very call.
-            if (!(e instanceof S3Exception refusal && refusal.statusCode() == 412)) {
+            if (!(e instanceof S3Endpoint.Refusal refusal && refusal.status == 412)) {
                 throw failure("write " + name + " to", name, e);
             }
         }
     }
 
     /** A bucket with Object Lock takes no upload without a checksum, and this is the one that every server knows. */
-    private static String md5(Content content) {
-        try {
-            return Md5Utils.md5AsBase64(content.open());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static InputStream stream(Content content) {
-        try {
-            return content.open();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private static String md5(Content content) throws IOException {
+        try (InputStream in = content.open()) {
+            MessageDigest md5 = MessageDigest.getInstance("MD5");
+            in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), md5));
+            return Base64.getEncoder().encodeToString(md5.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -146,11 +93,14 @@ public final class S3Store implements ObjectStore {
     }
 
     private InputStream range(String name, long first, String last) {
+        SdkHttpRequest.Builder get = request(SdkHttpMethod.GET, name);
+        if (first != 0 || !last.isEmpty()) {
+            get.putHeader("Range", "bytes=" + first + "-" + last);
+        }
         try {
-            return new Body(client().getObject(get -> get.bucket(bucket).key(prefix + name)
-                    .range(first == 0 && last.isEmpty() ? null : "bytes=" + first + "-" + last)));
-        } catch (SdkException | UncheckedIOException e) {
-            if (e instanceof S3Exception refusal && refusal.statusCode() == 416) {
+            return new Body(endpoint.send(get, null));
+        } catch (IOException e) {
+            if (e instanceof S3Endpoint.Refusal refusal && refusal.status == 416) {
                 return InputStream.nullInputStream();
             }
             throw failure("read " + name + " from", name, e);
@@ -159,14 +109,14 @@ public final class S3Store implements ObjectStore {
 
     /** Tells a broken connection from a short object, and drops a connection that has more to come. */
     private static final class Body extends FilterInputStream {
-        private final ResponseInputStream<GetObjectResponse> response;
+        private final HttpURLConnection connection;
+        /** Negative if the reply has no length, until its end. */
         private long left;
 
-        Body(ResponseInputStream<GetObjectResponse> response) {
-            super(response);
-            this.response = response;
-            Long length = response.response().contentLength();
-            left = length == null ? -1 : length;
+        Body(HttpURLConnection connection) throws IOException {
+            super(connection.getInputStream());
+            this.connection = connection;
+            left = connection.getContentLengthLong();
         }
 
         @Override
@@ -177,22 +127,18 @@ public final class S3Store implements ObjectStore {
 
         @Override
         public int read(byte[] bytes, int from, int length) throws IOException {
-            try {
-                int count = in.read(bytes, from, length);
-                if (count < 0 && left > 0) {
-                    throw new IOException("the connection closed in the middle of an object");
-                }
-                left -= Math.max(0, count);
-                return count;
-            } catch (SdkException | UncheckedIOException e) {
-                throw new IOException(e.getMessage(), e);
+            int count = in.read(bytes, from, length);
+            if (count < 0 && left > 0) {
+                throw new IOException("the connection closed in the middle of an object");
             }
+            left = count < 0 ? 0 : left - count;
+            return count;
         }
 
         @Override
         public void close() throws IOException {
             if (left != 0) {
-                response.abort();
+                connection.disconnect();
             } else {
                 super.close();
             }
@@ -202,56 +148,67 @@ public final class S3Store implements ObjectStore {
     @Override
     public List<Item> list(String folder, String after) {
         try {
-            ListObjectsV2Response page = page(folder, after, null);
-            for (int tries = 0; items(page).isEmpty() && Boolean.TRUE.equals(page.isTruncated()); tries++) {
-                if (tries == MAX_EMPTY_PAGES || page.nextContinuationToken() == null) {
+            S3Reply page = page(folder, after, "");
+            for (int tries = 0; items(page).isEmpty() && page.field("IsTruncated").equals("true"); tries++) {
+                if (tries == MAX_EMPTY_PAGES || page.field("NextContinuationToken").isEmpty()) {
                     throw StoreException.wrong("folder " + folder, "its listing does not end");
                 }
-                page = page(folder, after, page.nextContinuationToken());
+                page = page(folder, after, page.field("NextContinuationToken"));
             }
             return items(page);
-        } catch (SdkException | UncheckedIOException e) {
+        } catch (IOException | NumberFormatException e) {
             throw failure("list", folder, e);
         }
     }
 
-    private ListObjectsV2Response page(String folder, String after, @Nullable String token) {
-        return client().listObjectsV2(list -> list.bucket(bucket).prefix(prefix + folder)
-                .startAfter(after.isEmpty() ? null : prefix + after).continuationToken(token));
+    private S3Reply page(String folder, String after, String token) throws IOException {
+        SdkHttpRequest.Builder list = SdkHttpRequest.builder().method(SdkHttpMethod.GET).encodedPath("/" + bucket)
+                .putRawQueryParameter("list-type", "2").putRawQueryParameter("prefix", prefix + folder);
+        if (!after.isEmpty()) {
+            list.putRawQueryParameter("start-after", prefix + after);
+        }
+        if (!token.isEmpty()) {
+            list.putRawQueryParameter("continuation-token", token);
+        }
+        try (InputStream in = new Body(endpoint.send(list, null))) {
+            S3Reply page = S3Reply.read(in);
+            if (!page.root().startsWith("ListBucket")) {
+                throw new IOException("its reply is not a listing");
+            }
+            return page;
+        }
     }
 
     /** Leaves out the empty keys with which consoles make folders. */
-    private List<Item> items(ListObjectsV2Response page) {
-        return page.contents().stream()
-                .filter(each -> each.key() != null && each.key().startsWith(prefix) && !each.key().endsWith("/"))
-                .map(each -> new Item(each.key().substring(prefix.length()), each.size() == null ? 0 : each.size()))
+    private List<Item> items(S3Reply page) {
+        return page.contents().stream().filter(each -> key(each).startsWith(prefix) && !key(each).endsWith("/"))
+                .map(each -> new Item(key(each).substring(prefix.length()),
+                        Long.parseLong(each.getOrDefault("Size", "0"))))
                 .toList();
+    }
+
+    private static String key(Map<String, String> listed) {
+        return listed.getOrDefault("Key", "/");
     }
 
     private StoreException failure(String verb, String name, Exception cause) {
         String failed = "cannot " + verb + " the archive " + this + ": ";
-        if (!(cause instanceof S3Exception refusal)) {
-            return new StoreException(Kind.UNAVAILABLE, failed + cause.getMessage(), cause);
+        if (!(cause instanceof S3Endpoint.Refusal refusal)) {
+            // An unknown host's message is only its name.
+            String why = cause instanceof UnknownHostException ? "unknown host " : "";
+            return new StoreException(Kind.UNAVAILABLE, failed + why + cause.getMessage(), cause);
         }
-        String code = String.valueOf(refusal.awsErrorDetails().errorCode());
-        if (code.equals("NoSuchKey")) {
+        if (refusal.code.equals("NoSuchKey")) {
             return StoreException.missing(name);
         }
-        int status = refusal.statusCode();
-        boolean full = status == 507 || code.contains("Quota") || code.contains("Full");
+        int status = refusal.status;
+        boolean full = status == 507 || refusal.code.contains("Quota") || refusal.code.contains("Full");
         return new StoreException(full ? Kind.FULL : status == 401 || status == 403 ? Kind.DENIED : Kind.UNAVAILABLE,
-                failed + status + " " + code + " (" + refusal.awsErrorDetails().errorMessage() + ")", cause);
-    }
-
-    @Override
-    public synchronized void close() {
-        if (client != null) {
-            client.close();
-        }
+                failed + refusal.getMessage(), cause);
     }
 
     @Override
     public String toString() {
-        return "s3://" + bucket + "/" + prefix + " at " + endpoint;
+        return "s3://" + bucket + "/" + prefix + " at " + server;
     }
 }

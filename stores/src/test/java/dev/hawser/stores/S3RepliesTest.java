@@ -11,15 +11,21 @@ import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore.Item;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,8 +51,12 @@ class S3RepliesTest {
             exchange.close();
         });
         server.start();
-        store = new S3Store(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "us-east-1", "bucket",
-                "p/", () -> new S3Keys("id", "secret", null));
+        store = storeAt(server.getAddress().getPort());
+    }
+
+    private static S3Store storeAt(int port) {
+        return new S3Store(URI.create("http://127.0.0.1:" + port), "us-east-1", "bucket", "p/",
+                () -> new S3Keys("id", "secret", null));
     }
 
     @AfterEach
@@ -132,5 +142,77 @@ class S3RepliesTest {
     void aListingThatRepeatsItselfIsRefused() {
         script.add(page(false, "<Contents><Key>p/a</Key><Size>1</Size></Contents>"));
         assertEquals(Kind.WRONG, failure(() -> store.listAll("", "")));
+    }
+
+    @Test
+    void aClockThatIsFarFromTheServersIsAllowedFor() throws IOException {
+        List<String> heads = new CopyOnWriteArrayList<>();
+        try (ServerSocket raw = answering(heads, "403 Forbidden\r\nDate: Tue, 02 Jan 2001 10:00:00 GMT", "200 OK")) {
+            storeAt(raw.getLocalPort()).put("x", Content.of(new byte[0]));
+        }
+        assertTrue(heads.getLast().contains("X-Amz-Date: 20010102T10"), heads::toString);
+    }
+
+    @Test
+    void aLargeUploadThatIsRefusedUnsentKeepsItsStatus() throws IOException {
+        Content large = Content.of(new byte[8 << 20]);
+        try (ServerSocket raw = answering(new CopyOnWriteArrayList<>(), "403 Forbidden", "412 Precondition Failed")) {
+            assertEquals(Kind.DENIED, failure(() -> storeAt(raw.getLocalPort()).put("x", large)));
+            storeAt(raw.getLocalPort()).put("x", large);
+        }
+    }
+
+    /** The JDK's server sets the date itself, and asks for every body. */
+    private static ServerSocket answering(List<String> heads, String... replies) throws IOException {
+        ServerSocket raw = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+        Thread.startVirtualThread(() -> Stream.of(replies).forEach(reply -> {
+            try (Socket socket = raw.accept()) {
+                heads.add(new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
+                        .lines().takeWhile(line -> !line.isEmpty()).toList().toString());
+                socket.getOutputStream()
+                        .write(("HTTP/1.1 " + reply + "\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+                                .getBytes(StandardCharsets.UTF_8));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        return raw;
+    }
+
+    @Test
+    void theSignatureCoversAnUploadsChecksumAndCondition() {
+        List<String> signed = new CopyOnWriteArrayList<>();
+        script.add(exchange -> {
+            signed.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            signed.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+            exchange.sendResponseHeaders(200, -1);
+        });
+        store.put("x", Content.of("abc".getBytes(StandardCharsets.UTF_8)));
+        assertTrue(signed.getFirst().contains("SignedHeaders=content-md5;content-type;host;if-none-match;"),
+                signed::toString);
+        assertEquals("kAFQmDzST7DWlj99KOF/cg==", signed.getLast());
+    }
+
+    @Test
+    void aReplyThatIsNoWholeListingIsNotAnEmptyOne() {
+        for (String body : List.of("", "hello", "<html></html>", "<Error><Code>InternalError</Code></Error>",
+                "<ListBucketResult><Contents><Key>p/a</Key>",
+                "<ListBucketResult>" + " ".repeat(5 << 20) + "</ListBucketResult>",
+                "<ListBucketResult><Contents><Key>p/a</Key><Size>big</Size></Contents></ListBucketResult>",
+                "<!DOCTYPE a [<!ENTITY e 'p/a'>]><ListBucketResult><Contents><Key>&e;</Key></Contents></ListBucketResult>")) {
+            script.clear();
+            script.add(reply(200, body));
+            assertEquals(Kind.UNAVAILABLE, failure(() -> store.list("", "")));
+        }
+    }
+
+    @Test
+    void aListingMayHaveANamespaceEscapesAndOtherFields() {
+        script.add(reply(200, """
+                <?xml version="1.0" encoding="UTF-8"?>
+                <ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Name>bucket</Name>
+                <Contents><Key>p/a&amp;b</Key><Owner><ID>1</ID><Size>9</Size></Owner><Size>7</Size></Contents>
+                <Contents><Key>p/folder/</Key><Size>0</Size></Contents></ListBucketResult>"""));
+        assertEquals(List.of(new Item("a&b", 7)), store.list("", ""));
     }
 }

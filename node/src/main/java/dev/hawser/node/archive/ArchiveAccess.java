@@ -26,7 +26,7 @@ public final class ArchiveAccess implements AutoCloseable {
         return location == null
                 ? null
                 : opened.computeIfAbsent(location,
-                        at -> Stores.open(at, directory.cluster(), () -> ArchiveCredentials.ofNode(credentials)));
+                        at -> Stores.open(at, directory.cluster(), new ArchiveCredentials(credentials)));
     }
 
     @Override

@@ -8,21 +8,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The only two places in which a bucket's credentials are sought: a file, and then the environment. */
-public final class ArchiveCredentials {
+public final class ArchiveCredentials implements Supplier<S3Keys> {
     private static final String WHAT = "file of S3 credentials";
     private static final String ID = "aws_access_key_id";
     private static final String SECRET = "aws_secret_access_key";
     private static final String TOKEN = "aws_session_token";
 
-    private ArchiveCredentials() {}
+    private record Parsed(String text, S3Keys keys) {}
+
+    private final Path file;
+    private volatile @Nullable Parsed last;
+
+    /** A node's. The file is read for each request, so replacing it needs no restart. */
+    ArchiveCredentials(Path file) {
+        this.file = file;
+    }
 
     /** The file holds one profile of an AWS credentials file, with or without its heading. */
     public static S3Keys read(Path file) throws IOException {
-        String text = SettingsFile.text(file, WHAT).replaceAll("(?m)^\\h*\\[[^\\]\\r\\n]*]", "#");
-        SettingsFile settings = new SettingsFile(file, text, WHAT, List.of(ID, SECRET, TOKEN));
+        return parse(file, SettingsFile.text(file, WHAT));
+    }
+
+    private static S3Keys parse(Path file, String text) throws IOException {
+        SettingsFile settings = new SettingsFile(file, text.replaceAll("(?m)^\\h*\\[[^\\]\\r\\n]*]", "#"), WHAT,
+                List.of(ID, SECRET, TOKEN));
         String token = settings.optional(TOKEN, value -> value, "");
         return new S3Keys(settings.required(ID, ArchiveCredentials::word),
                 settings.required(SECRET, ArchiveCredentials::word), token.isEmpty() ? null : token);
@@ -42,10 +55,10 @@ public final class ArchiveCredentials {
         return id.isEmpty() || secret.isEmpty() ? null : new S3Keys(id, secret, token.isEmpty() ? null : token);
     }
 
-    /** A node's. The file is read for each request, so replacing it needs no restart. */
-    static S3Keys ofNode(Path file) {
+    @Override
+    public S3Keys get() {
         try {
-            S3Keys keys = Files.exists(file) ? read(file) : from(System.getenv());
+            S3Keys keys = Files.exists(file) ? fromFile() : from(System.getenv());
             if (keys == null) {
                 throw new StoreException(StoreException.Kind.DENIED, "this node has no credentials for the archive:"
                         + " write " + ID + " and " + SECRET + " to " + file);
@@ -54,5 +67,15 @@ public final class ArchiveCredentials {
         } catch (IOException e) {
             throw new StoreException(StoreException.Kind.DENIED, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private S3Keys fromFile() throws IOException {
+        String text = SettingsFile.text(file, WHAT);
+        Parsed parsed = last;
+        if (parsed == null || !parsed.text.equals(text)) {
+            parsed = new Parsed(text, parse(file, text));
+            last = parsed;
+        }
+        return parsed.keys;
     }
 }

@@ -28,7 +28,7 @@ public final class Seeding {
             Seed seed = Seed.decode(config.cluster(), Files.readAllBytes(file));
             log.accept("restoring " + seed.replicas().size() + " replicas from " + seed.archive());
             try (ObjectStore archive = Stores.open(seed.archive(), config.cluster(),
-                    () -> ArchiveCredentials.ofNode(config.bundle().archiveCredentials()))) {
+                    new ArchiveCredentials(config.bundle().archiveCredentials()))) {
                 seed.plant(FileDisk.open(config.data(), _ -> {}), config.cluster(), config.node(),
                         StoreSettings.forMemory(config.memoryBytes() / 2), archive);
             }
