@@ -95,5 +95,6 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Procedures that failed when they were followed](procedures.md)
 - [Trimming, and what a replica keeps](trimming.md)
 - [An hour with an archive](an-hour-with-an-archive.md)
+- [A full disk must not stall its shards, or stay full](full-disks.md)
 - [The cost of archiving](the-cost-of-archiving.md)
 - [The directory starts from a base](directory-base.md)

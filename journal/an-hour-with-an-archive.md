@@ -1,7 +1,7 @@
 # An hour with an archive, and what it costs
 
 **The hour failed.** No answer was wrong, but a backlog filled two disks, and about 19 of 102 shards took no writes for the last 16 minutes.
-Some of the causes are mended, one is not, and the hour has not been run again.
+The causes that we found are mended, and the hour has not been run again.
 
 ## The run
 
@@ -31,8 +31,8 @@ more machines. The build was `8dc049ae` with the changes through `09237c09`, and
 | A check takes over 2 s there, after which the leader asked all four members. It always asked the same two first. | They take turns, and the rest are asked after 15 s. |
 | Archiving gave way to callers even while the disk was at stake. | It then has the index's urgency, as freeing trimmed segments has. Simulated only. |
 | Unarchived entries were kept on top of the usual 65%. | What is archived makes room, from 75% on. Simulated only. |
-| A follower that fills up alone takes no entry, and so learns of no certificate. | It is offered bases. That empties it in the simulator. **It did not empty the two real nodes,** which had by then used up their `reserve` and could write nothing. |
-| **Two members are full, and a third restarts.** Three members then hold every entry, and commit nothing. | **Not mended.** The simulator shows it without an archive, until room is made. The restarted member's acks do not count, and we think that `DiskSpace.allowsCommits` counting it keeps the full ones from helping. |
+| A follower that fills up alone takes no entry, and so learns of no certificate. | It is offered bases. That empties it in the simulator. **It did not empty the two real nodes,** which had by then used up their `reserve` and could write nothing. [That is mended since](full-disks.md). |
+| **Two members are full, and a third restarts.** Three members then hold every entry, and commit nothing. | [The full members stand aside](full-disks.md). |
 | The load's ids were not in order, since their hex had no fixed width. Seeking them took 18% of a node's CPU samples. | They are, unless `--random-ids` is given. |
 
 ## The cost

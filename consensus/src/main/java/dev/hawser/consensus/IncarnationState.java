@@ -51,11 +51,20 @@ final class IncarnationState {
                 : incarnation;
     }
 
-    /** Promises not to count without this term's first entry, so that the entry can commit before it gets here. */
+    /**
+     * Promises not to count without this term's first entry, so that the entry can commit before it gets here. One that
+     * counts, and has no room to catch up, first does as if it had restarted.
+     */
     void standAside() {
+        if (incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0) {
+            if (!DiskSpace.hasRoom(replica, host.self())) {
+                startOver();
+            }
+            return;
+        }
         long term = replica.term();
         ElectionCertificate proof = Objects.requireNonNull(replica.hardState().proof());
-        if (incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0 || log.lastTerm() == term
+        if (log.lastTerm() == term
                 || proof.ballot().electorate().generation() < host.membership().settledGeneration(replica.shard)) {
             return;
         }

@@ -272,6 +272,7 @@ final class Leader implements Role {
             progress.tick();
         }
         passOver.review();
+        passOver.reviewFullMembers();
         becomeReady();
         if (schedule.isStepDue()) {
             reviewConfiguration();

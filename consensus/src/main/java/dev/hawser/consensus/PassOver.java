@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -26,6 +27,7 @@ final class PassOver {
     private boolean needed;
     private int askedCount;
     private long askedAt;
+    private long unblockedAt;
 
     PassOver(Replica replica, Leader leader, ElectionCertificate proof) {
         this.replica = replica;
@@ -34,6 +36,7 @@ final class PassOver {
         electors = proof.votes().stream().map(vote -> vote.seal().node()).toList();
         lastBeforeTerm = proof.ballot().last().index();
         electedAt = host.now();
+        unblockedAt = electedAt;
         needed = host.mayPassOver() && replica.quorum().isEveryone(electors::contains);
     }
 
@@ -62,6 +65,37 @@ final class PassOver {
     boolean wouldHelpANewTerm() {
         return !needed && host.mayPassOver()
                 && !replica.quorum().isEveryone(node -> !isUncountedAnd(node, progress -> !progress.isNear()));
+    }
+
+    /**
+     * Called on each tick. Members with full disks may be all that could seat one that has restarted, and have no room to
+     * catch up. They are asked to give up their seats, after which a new term can pass over them. That term needs everyone.
+     */
+    void reviewFullMembers() {
+        if (!waitsForFullMembers()) {
+            unblockedAt = host.now();
+        } else if (host.now() - unblockedAt > host.timing().failure()) {
+            unblockedAt = host.now();
+            replica.log.configuration().members().stream().map(Configuration.Member::node)
+                    .filter(node -> isFull(node) && !holdsConfiguration(node))
+                    .forEach(node -> host.send(node, new Message.PassOver(replica.shard, replica.term())));
+        }
+    }
+
+    private boolean waitsForFullMembers() {
+        Quorum quorum = replica.quorum();
+        return !replica.log.configurationIsCommitted() && host.mayPassOver() && quorum.isEveryone(host.peers()::healthy)
+                && quorum.isMajority(this::holdsConfiguration)
+                && !quorum.confirms(node -> isFull(node) ? null : incarnation(node), host.peers());
+    }
+
+    private boolean isFull(int node) {
+        return node != host.self() && !DiskSpace.hasRoom(replica, node);
+    }
+
+    private boolean holdsConfiguration(int node) {
+        Progress progress = leader.progress(node);
+        return progress == null ? replica.log.lastTerm() == replica.term() : progress.isNear();
     }
 
     private boolean isUncountedAnd(int node, Predicate<Progress> behind) {

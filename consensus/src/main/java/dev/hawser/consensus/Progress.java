@@ -140,8 +140,11 @@ final class Progress implements Backlog {
             return;
         }
         if (sent >= host.trimmed(replica.shard)) {
-            loading = true;
-            host.catchUp(this);
+            // A full member would spend on a long backlog the room that it keeps for votes, and still not catch up.
+            if (DiskSpace.hasRoom(replica, node) || sent + NEAR_ENTRIES >= log.committedIndex()) {
+                loading = true;
+                host.catchUp(this);
+            }
         } else if (host.now() - offerAt >= 0) {
             offerAt = host.now() + host.resendAfter();
             host.offerBase(this);

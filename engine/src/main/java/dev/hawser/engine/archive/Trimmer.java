@@ -36,6 +36,8 @@ final class Trimmer {
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
     private @Nullable List<Runnable> held;
     private boolean sweeping;
+    /** Bases and drops that a crash could still undo, which would need their old heads again. */
+    private int unsynced;
 
     Trimmer(ShardSet set, Publisher publisher) {
         this.set = set;
@@ -58,7 +60,7 @@ final class Trimmer {
             LogPosition trimmed = log.position(through);
             if (trimmed != null && through > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
-                loop.store.rebase(new StoredBase(certificate, base, trimmed));
+                rebase(new StoredBase(certificate, base, trimmed));
             }
         });
     }
@@ -76,11 +78,25 @@ final class Trimmer {
         } else if (LogResets.mayStartFrom(replica, end)) {
             fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), base -> {
                 if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
-                    loop.store.rebase(new StoredBase(certificate, base, end));
+                    rebase(new StoredBase(certificate, base, end));
                     LogResets.startFrom(replica, base);
                 }
             });
         }
+    }
+
+    private void rebase(StoredBase base) {
+        loop.store.rebase(base);
+        sweepAfterSync();
+    }
+
+    /** A sweep waits for no other write, since a full disk takes none until the next base makes room. */
+    private void sweepAfterSync() {
+        unsynced++;
+        set.host.afterSync(() -> {
+            unsynced--;
+            sweepWhenIdle();
+        });
     }
 
     /** Runs {@code then} once the base has been read, and its heads are on this disk. */
@@ -147,19 +163,22 @@ final class Trimmer {
 
     private void sweepWhenIdle() {
         List<Runnable> waiting = held;
-        if (waiting != null && !sweeping && jobs.isIdle()) {
+        if (waiting != null && !sweeping && unsynced == 0 && jobs.isIdle()) {
             sweeping = true;
-            set.host.afterSync(() -> loop.offload(this::sweep, swept -> {
+            loop.offload(this::sweep, swept -> {
                 sweeping = false;
                 sweepDue = !swept;
                 held = null;
                 waiting.forEach(Runnable::run);
-            }));
+            });
         }
     }
 
     void eachSecond(boolean droppedAny) {
         mendHeads();
+        if (droppedAny) {
+            sweepAfterSync();
+        }
         if (held == null && (sweepDue || droppedAny)) {
             held = new ArrayList<>();
         }

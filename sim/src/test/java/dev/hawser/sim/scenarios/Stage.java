@@ -50,8 +50,8 @@ import java.util.stream.Stream;
 final class Stage {
     static final String TENANT = "acme";
     static final String STREAM = "account";
-    private static final int PLAYS = 3;
-    private static final int MAX_SEEDS = 100;
+    private static final int PLAYS = Integer.getInteger("plays", 3);
+    private static final int MAX_SEEDS = Math.max(100, 33 * PLAYS);
     private static final long PATIENCE = 30 * SECOND;
 
     /** This seed's timing did not lead to the state that the script is about. */
@@ -123,7 +123,7 @@ final class Stage {
         play(PLAYS, shape, script);
     }
 
-    /** Plays it with several seeds. With {@code -Dtrace=true} it prints all that happens. */
+    /** Plays it with several seeds. With {@code -Dtrace=true} it prints all that happens, and {@code -Dplays=N} tries more. */
     static void play(int plays, Shape shape, Consumer<Stage> script) {
         int played = 0;
         for (int seed = 1; seed <= MAX_SEEDS && played < plays; seed++) {

@@ -63,6 +63,49 @@ class StandingAsideTest {
         });
     }
 
+    /** The full members lack far more than they have room for. A leads, so it restarts only among three. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void writesDoNotWaitForTwoFullDisksWhenOthersRestart(int restarted) {
+        Stage.play(s -> {
+            List<Machine> full = fill(s, s.d, s.e);
+            for (int round = 0; round < 2; round++) {
+                // A simulated disk's reserve holds only a few elections.
+                full.forEach(each -> each.disk.setCapacity(each.disk.usedBytes() + (30 << 10)));
+                Reply.Appended x = s.commit(s.a, s.b, s.c);
+                restart(s.nodes.subList(3 - restarted, 3));
+                s.within(15 * SECOND, "all that have room count", () -> Stream.of(s.a, s.b, s.c)
+                        .allMatch(each -> status(s, each) == RecoveryStatus.RECOVERED));
+                assertEquals(x.version() + 1, s.commit(s.a, s.b, s.c).version());
+                assertEquals(x.version() + 1, s.read(s.c, null).head());
+                assertTrue(s.last(s.d).index() < x.version() && s.last(s.e).index() < x.version());
+            }
+            full.forEach(each -> each.disk.setCapacity(Long.MAX_VALUE));
+        });
+    }
+
+    /** Without its seat, the shard would wait for the missing member even after room is made. */
+    @Test
+    void aFullMemberKeepsItsSeatWhileAnotherIsAway() {
+        Stage.play(s -> {
+            fill(s, s.d);
+            s.e.cutPower();
+            restart(List.of(s.c));
+            s.never(10 * SECOND, "D gives up its seat", () -> status(s, s.d) != RecoveryStatus.RECOVERED);
+            s.d.disk.setCapacity(Long.MAX_VALUE);
+            s.commit(s.a, s.b, s.c, s.d);
+        });
+    }
+
+    private static List<Machine> fill(Stage s, Machine... machines) {
+        Stream.of(machines).forEach(each -> each.disk.setCapacity(each.disk.usedBytes() + (8 << 10)));
+        s.run(2 * SECOND);
+        for (int i = 0; i < 300; i++) {
+            s.commit(s.a, s.b, s.c);
+        }
+        return List.of(machines);
+    }
+
     @Test
     void anEmptyMemberOfAShardThatHasMovedStandsAside() {
         Stage.play(7, 1, s -> {

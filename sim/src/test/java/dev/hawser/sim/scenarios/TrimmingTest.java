@@ -3,6 +3,7 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -42,6 +43,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises on both sides of a trim, and other systems' public bugs in tiered storage. */
 class TrimmingTest {
@@ -427,6 +430,41 @@ class TrimmingTest {
             s.within(120 * SECOND, "it has room, and has caught up",
                     () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
             assertEquals(0, trimmed(leader));
+            small.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    /** Orders go on coming while the archive is down, until the member has no room left even for those. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatCanWriteNothingEmptiesByItself(boolean restarts) {
+        Stage.play(THREE_OF_SIX, s -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            s.world.archive.set(Fault.DOWN, 1);
+            Machine leader = s.leader(members(s));
+            Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
+            while (!isFull(small)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            for (int order = 0, unwritten = 0; unwritten < 2; order++) {
+                long synced = small.boot().store().synced();
+                s.operator.createTenant("late-" + order, 1, _ -> {});
+                s.run(2 * SECOND);
+                unwritten = small.boot().store().synced() == synced ? unwritten + 1 : 0;
+            }
+            if (restarts) {
+                small.cutPower();
+                assertNotNull(small.start());
+            }
+            commit(s, s.newAppend());
+
+            s.world.archive.heal();
+            archivist.flushAll();
+            s.within(120 * SECOND, "it has room, and has caught up",
+                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
             small.disk.setCapacity(Long.MAX_VALUE);
         });
     }

@@ -4,22 +4,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * A file that holds room for the log on a disk that fills. It is given up a slice at a time, since whatever filled the
+ * A file that holds room on a disk that fills. It is given up a slice at a time, since whatever filled the
  * disk may take all that becomes free. Only the log's writer uses it.
  */
 final class Ballast {
-    private static final String FILE = "reserve";
     private static final int LEAST_BLOCKS = 32;
-    private static final int MOST_BYTES = 8 << 20;
     private static final int SLICES = 16;
 
     private final Disk disk;
+    private final String file;
     private final int wholeBytes;
     private long heldBytes = -1;
 
-    Ballast(Disk disk, long reserveBytes) {
+    Ballast(Disk disk, String file, long bytes) {
         this.disk = disk;
-        wholeBytes = Math.clamp(reserveBytes / 4, LEAST_BLOCKS * disk.blockBytes(), MOST_BYTES);
+        this.file = file;
+        wholeBytes = Math.toIntExact(Math.max(bytes, (long) LEAST_BLOCKS * disk.blockBytes()));
     }
 
     int wholeBytes() {
@@ -28,9 +28,18 @@ final class Ballast {
 
     long heldBytes() throws IOException {
         if (heldBytes < 0) {
-            heldBytes = disk.list().contains(FILE) ? disk.size(FILE) : 0;
+            heldBytes = disk.list().contains(file) ? disk.size(file) : 0;
         }
         return heldBytes;
+    }
+
+    long missingBytes() throws IOException {
+        return wholeBytes - heldBytes();
+    }
+
+    /** Nothing if the file could never be written. */
+    long releasedBytes() throws IOException {
+        return heldBytes() > 0 || disk.list().contains(file) ? missingBytes() : 0;
     }
 
     void refill() throws IOException {
@@ -40,7 +49,7 @@ final class Ballast {
             while (noise.remaining() >= Long.BYTES) {
                 noise.putLong(Checksums.mix(noise.remaining()));
             }
-            WholeFiles.replace(disk, FILE, noise.array());
+            WholeFiles.replace(disk, file, noise.array());
             heldBytes = wholeBytes;
         }
     }
@@ -52,10 +61,10 @@ final class Ballast {
             return false;
         }
         heldBytes = Math.max(0, heldBytes - wholeBytes / SLICES);
-        try (Disk.Output out = disk.open(FILE, Disk.Access.CACHED)) {
+        try (Disk.Output out = disk.open(file, Disk.Access.CACHED)) {
             out.resize(heldBytes);
         } catch (Disk.FullException copyOnWrite) {
-            disk.delete(FILE);
+            disk.delete(file);
             heldBytes = 0;
         }
         return true;

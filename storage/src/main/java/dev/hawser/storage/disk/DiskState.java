@@ -12,6 +12,8 @@ public final class DiskState {
     private final long reserveBytes;
     private final Runnable onChange;
     private final Ballast ballast;
+    /** Only for work that gives space back, so that a disk on which the log can write nothing still gets out. */
+    private final Ballast lastBallast;
     private volatile @Nullable Failure failure;
     private volatile boolean shortOfSpace;
     private volatile boolean roomWanted;
@@ -22,7 +24,8 @@ public final class DiskState {
         this.disk = disk;
         this.reserveBytes = reserveBytes;
         this.onChange = onChange;
-        ballast = new Ballast(disk, reserveBytes);
+        ballast = new Ballast(disk, "reserve", reserveBytes / 4);
+        lastBallast = new Ballast(disk, "last-reserve", reserveBytes / 2);
     }
 
     public boolean hasFailed() {
@@ -83,7 +86,7 @@ public final class DiskState {
         return disk.freeBytes() - bytes >= reserveBytes / 4;
     }
 
-    /** Giving space back takes a little first. The next check gives up some ballast for that, but never over half. */
+    /** Giving space back takes a little first. The next check gives up some ballast for that. */
     public void wantRoom() {
         roomWanted = true;
     }
@@ -98,24 +101,37 @@ public final class DiskState {
     }
 
     public void checkSpace() throws IOException {
-        if (roomWanted && ballast.heldBytes() > ballast.wholeBytes() / 2) {
-            ballast.releaseSlice();
+        if (roomWanted) {
+            (ballast.heldBytes() > ballast.wholeBytes() / 2 ? ballast : lastBallast).releaseSlice();
         }
         roomWanted = false;
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
         spareBytes = free + ballast.heldBytes() - ballast.wholeBytes() / 2;
-        setShortOfSpace(free < (shortOfSpace ? 2 * reserveBytes : reserveBytes));
+        long toRefill = ballast.missingBytes() + lastBallast.missingBytes();
+        setShortOfSpace(free < reserveBytes + (shortOfSpace ? Math.max(reserveBytes, toRefill) : 0));
         if (!shortOfSpace) {
+            lastBallast.refill();
             ballast.refill();
         }
     }
 
-    /** A write found no space. Returns whether some was made by giving up part of the ballast. */
-    public boolean ranOutOfSpace() throws IOException {
+    /** What the last ballast has given up is still not for other writes. */
+    public void spareLastReserve(long bytes) throws IOException {
+        if (shortOfSpace && lastBallast.releasedBytes() > 0 && disk.freeBytes() - bytes < lastBallast.releasedBytes()) {
+            throw new Disk.FullException("the room that is left is kept for freeing more");
+        }
+    }
+
+    /**
+     * A write found no space. Returns whether some was made by giving up part of the ballast.
+     *
+     * @param freesRoom whether space can be given back once the log's backlog is durable
+     */
+    public boolean ranOutOfSpace(boolean freesRoom) throws IOException {
         spareBytes = ballast.heldBytes() - ballast.wholeBytes() / 2;
         setShortOfSpace(true);
-        return ballast.releaseSlice();
+        return ballast.releaseSlice() || (freesRoom && lastBallast.releaseSlice());
     }
 
     private void setShortOfSpace(boolean value) {

@@ -7,6 +7,7 @@ import dev.hawser.storage.disk.SerialTask;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The shared log of a running node. Appends only copy to memory; a task on the writer executor does the I/O. */
@@ -22,6 +23,8 @@ public final class Log {
     private final SerialTask task;
     private final Runnable onSynced;
     private volatile boolean choresAreDue = true;
+    /** Space can be given back once the log is durable up to here. */
+    private final AtomicLong freesRoomAt = new AtomicLong();
     // Only the writer's steps use these.
     private @Nullable Group written;
     private boolean waitingForSpace;
@@ -46,7 +49,11 @@ public final class Log {
         if (kind == LogRecord.Kind.BASE || (kind == LogRecord.Kind.PROMISE && number > 0)) {
             files.durableMark.needNewestFormat();
         }
-        return queue.append(record, 0, kind, shard, incarnation, number).address;
+        long address = queue.append(record, 0, kind, shard, incarnation, number).address;
+        if (kind == LogRecord.Kind.BASE || kind == LogRecord.Kind.DROP) {
+            freesRoomAt.accumulateAndGet(address + 1, Math::max);
+        }
+        return address;
     }
 
     /** Adds a run's record, whose seal at the end may be stored as a {@link SharedEnd}. */
@@ -74,6 +81,17 @@ public final class Log {
             task.wake();
         }
         return ticket;
+    }
+
+    /** The same for one who will then delete a file, so a full disk gives up its last reserve for it. */
+    public long flushToFreeRoom() {
+        long ticket = flush();
+        freesRoomAt.accumulateAndGet(ticket, Math::max);
+        return ticket;
+    }
+
+    private boolean freesRoom() {
+        return queue.synced() < freesRoomAt.get();
     }
 
     /** Does the writer's work on this thread, before the first flush or after the last. */
@@ -116,7 +134,7 @@ public final class Log {
                 write();
             }
         } catch (Disk.FullException e) {
-            waitingForSpace = !state.ranOutOfSpace();
+            waitingForSpace = !state.ranOutOfSpace(freesRoom());
         }
         return unsynced != null || choresAreDue || written != null || (!waitingForSpace && queue.hasRequest());
     }
@@ -124,6 +142,9 @@ public final class Log {
     private void write() throws IOException {
         Group group = queue.next();
         if (group != null) {
+            if (!freesRoom()) {
+                state.spareLastReserve(group.end() - group.start());
+            }
             files.durableMark.declareFormat(files.identity);
             segments.write(group, buffer.slices(group.start(), group.end()));
             written = group;

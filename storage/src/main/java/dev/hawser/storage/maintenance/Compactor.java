@@ -57,6 +57,8 @@ public final class Compactor {
     /** By base, the tick at which a segment was first half trimmed. */
     private final Map<Long, Long> ripening = new HashMap<>();
     private long ticks;
+    /** On a full disk, a segment that keeps more than there is room for must not hold up those after it. */
+    private long triedTo;
     private volatile boolean waitingForSync;
     private volatile boolean wantsManifest;
 
@@ -100,13 +102,15 @@ public final class Compactor {
         Job current = job;
         if (current == null) {
             mayChoose = false;
+            triedTo = 0;
             return false;
         }
         try {
             return current.step();
         } catch (Disk.FullException e) {
-            if (current.trims) {
+            if (!current.deadSamples.isEmpty()) {
                 state.wantRoom();
+                triedTo = current.end;
             }
             close();
             throw e;
@@ -124,12 +128,15 @@ public final class Compactor {
         for (Segment segment : segments) {
             long end = files.nextBase(segment.base());
             GarbageEstimator.Census census = catalog.garbageEstimator.census(segment.base(), end, live);
-            if (end == Long.MAX_VALUE || !isWorthIt(segment, census) || mender.isDamaged(segment)) {
+            if (end == Long.MAX_VALUE || end <= triedTo || !isWorthIt(segment, census) || mender.isDamaged(segment)) {
                 continue;
             }
 
             if (end > indexer.manifestAddress()) {
                 wantsManifest = !indexer.hasFrozen();
+                if (state.isShortOfSpace()) {
+                    state.wantRoom();
+                }
                 return null;
             }
             ripening.remove(segment.base());
@@ -265,7 +272,7 @@ public final class Compactor {
                 // Its block may go on in the next segment.
                 keepSeal();
                 waitingForSync = true;
-                judgedAt = log.flush();
+                judgedAt = log.flushToFreeRoom();
             } else {
                 // A hole is evidence that a rebuild needs, until nothing that it held is missed.
                 holes.between(0, Long.MAX_VALUE).forEach(mender::found);
