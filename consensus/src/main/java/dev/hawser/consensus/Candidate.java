@@ -11,6 +11,7 @@ import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to become leader: pre-votes, which change nobody's term, and then votes. */
@@ -18,6 +19,8 @@ final class Candidate {
     private final Replica replica;
     private final Host host;
     private final Map<Integer, Vote> votes = new TreeMap<>();
+    /** For each member that has refused its vote, whom it has voted for, or 0. */
+    private final Map<Integer, Integer> refusals = new TreeMap<>();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
 
@@ -66,6 +69,41 @@ final class Candidate {
             host.elections().won(cause);
             Roles.wonVotes(replica, proof);
         }
+    }
+
+    /**
+     * Whether this has yet to begin its term, and should leave it to a rival whose log is at least as new. Two with the
+     * same log have the same configuration, so they agree on which goes on, whatever each thinks of the other's health.
+     */
+    boolean givesWayTo(Ballot rival) {
+        Configuration configuration = replica.log.configuration();
+        List<Integer> order = Configuration.nodesOf(configuration.voters(), configuration.incoming());
+        return ballot.preVote() && (!rival.last().equals(ballot.last())
+                || order.indexOf(rival.candidate()) < order.indexOf(host.self()));
+    }
+
+    void refused(int voter, int votedFor) {
+        if (!ballot.preVote()) {
+            refusals.put(voter, votedFor);
+        }
+    }
+
+    /** Whether the answers so far show that this term will have no leader: neither this replica, nor a rival. */
+    boolean isDeadlocked() {
+        if (refusals.isEmpty()) {
+            return false;
+        }
+        Peers peers = host.peers();
+        IntPredicate undecided = node -> !votes.containsKey(node) && !refusals.containsKey(node) && peers.healthy(node);
+        return !replica.isMajority(undecided.or(this::hasVoteThatCounts))
+                && refusals.values().stream().filter(rival -> rival != 0 && peers.healthy(rival)).noneMatch(
+                        rival -> replica.isMajority(undecided.or(node -> rival.equals(refusals.get(node)))));
+    }
+
+    private boolean hasVoteThatCounts(int node) {
+        Vote vote = votes.get(node);
+        Configuration.Member member = replica.log.configuration().member(node);
+        return vote != null && member != null && Quorum.counts(member, vote.incarnation(), host.peers());
     }
 
     private void voteRequest(@Nullable ElectionCertificate basis) {

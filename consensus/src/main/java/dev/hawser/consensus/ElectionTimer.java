@@ -2,15 +2,25 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ReadAhead;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether the term's leader is still at work, and when to stand in its place. */
+/**
+ * Decides whether the term's leader is still at work, and when to stand in its place. Members stand in turn, but each
+ * notices the leader's end at its own time, so none of this counts on the turns: journal/split-votes.md.
+ */
 final class ElectionTimer {
     private static final int MAX_BACKOFF_STEPS = 3;
     private static final int MAX_TERM_BACKOFF_STEPS = 4;
+    private static final int MAX_INTERRUPTION_STEPS = 8;
+
+    private record Deferred(Message.VoteRequest voteRequest, long at) {}
 
     private final Replica replica;
     private final Host host;
@@ -26,10 +36,12 @@ final class ElectionTimer {
     private boolean waiting;
     private long standAt;
     private boolean yielded;
+    private boolean gaveWay;
+    private boolean hurried;
     private int failures;
-    /** A pre-vote request that came just before this replica noticed the leader's end for itself. */
-    private Message.@Nullable VoteRequest deferred;
-    private long deferredAt;
+    private int interruptions;
+    /** By candidate: pre-vote requests that came just before this replica noticed the leader's end for itself. */
+    private @Nullable Map<Integer, Deferred> deferred;
 
     ElectionTimer(Replica replica, @Nullable Candidate campaign) {
         this.replica = replica;
@@ -71,7 +83,13 @@ final class ElectionTimer {
 
     void heardLeader() {
         heardAt = host.now();
-        campaign = null;
+        if (campaign != null) {
+            // A dead leader's last frames can come after the news of its death. Those who backed this replica are waiting.
+            campaign = null;
+            failures--;
+            holdUntil(host.now()
+                    + (host.timing().shortStagger() << Math.min(interruptions++, MAX_INTERRUPTION_STEPS)) / 2);
+        }
         // A key that is distrusted is not heard, so the leader has been given a new one.
         dismissed = false;
     }
@@ -93,16 +111,37 @@ final class ElectionTimer {
     }
 
     void defer(Message.VoteRequest voteRequest) {
-        deferred = voteRequest;
-        deferredAt = host.now();
+        if (deferred == null) {
+            deferred = new TreeMap<>();
+        }
+        deferred.put(voteRequest.ballot().candidate(), new Deferred(voteRequest, host.now()));
     }
 
     /** Gives a candidate that this replica has backed time to win, once, so that a hopeless one cannot starve it. */
-    void backed() {
+    void backed(Ballot ballot) {
+        if (!gaveWay && campaign != null && campaign.givesWayTo(ballot)) {
+            gaveWay = true;
+            campaign = null;
+        }
         if (!yielded) {
             yielded = true;
             long time = host.now() + host.timing().retry() + rank() * stagger();
             holdUntil(waiting && standAt - time > 0 ? standAt : time);
+        }
+    }
+
+    /** The candidate that this replica would wait for may not win: its log is older than this one's, or it is down. */
+    void hurry() {
+        if (!hurried && !yielded && failures == 0) {
+            hurried = true;
+            long time = host.now() + rank() * host.timing().shortStagger();
+            holdUntil(waiting && time - standAt > 0 ? standAt : time);
+        }
+    }
+
+    void onVoteRefusal(int voter, int votedFor) {
+        if (campaign != null) {
+            campaign.refused(voter, votedFor);
         }
     }
 
@@ -128,7 +167,13 @@ final class ElectionTimer {
         if (!waiting) {
             holdUntil(host.now() + rank() * stagger());
         }
-        if (host.now() - standAt >= 0 && host.elections().mayStand(replica.shard, rank() == 0)) {
+        ElectionCertificate proof = replica.hardState().proof();
+        if (proof != null && proof.ballot().preVote() && !host.peers().healthy(proof.ballot().candidate())) {
+            hurry();
+        }
+        boolean deadlocked = campaign != null && campaign.isDeadlocked();
+        if ((deadlocked || host.now() - standAt >= 0)
+                && host.elections().mayStand(replica.shard, deadlocked || hurried || rank() == 0)) {
             stand();
         }
         return failures < MAX_BACKOFF_STEPS;
@@ -139,18 +184,20 @@ final class ElectionTimer {
             campaign = null;
             waiting = false;
             yielded = false;
+            gaveWay = false;
+            hurried = false;
             failures = 0;
+            interruptions = 0;
         }
         if (now != led) {
             led = now;
             replica.observer.changed();
         }
-        Message.VoteRequest voteRequest = deferred;
-        if (voteRequest != null && !standsByLeader()) {
+        Map<Integer, Deferred> requests = deferred;
+        if (requests != null && !standsByLeader()) {
             deferred = null;
-            if (host.now() - deferredAt < host.timing().retry()) {
-                Voter.onVoteRequest(replica, voteRequest);
-            }
+            requests.values().stream().filter(each -> host.now() - each.at < host.timing().retry())
+                    .forEach(each -> Voter.onVoteRequest(replica, each.voteRequest));
         }
     }
 

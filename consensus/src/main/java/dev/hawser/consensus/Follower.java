@@ -36,6 +36,8 @@ final class Follower implements Role {
     /** How far this log is known to match the leader's, while it does not yet reach the leader's term. */
     private long agreed;
     private boolean resendAsked;
+    /** Whether it has left entries of the leader's for later, and has yet to ask for them. */
+    private boolean declined;
     private long proofAskedAt;
     /** All that one turn of the loop takes needs only one question. */
     private long acksAskedAt;
@@ -171,7 +173,9 @@ final class Follower implements Role {
      */
     private boolean admits(boolean haveEvents, boolean free) {
         electionTimer.heardLeader();
-        return (!haveEvents || takesEntries()) && (free || hasRoom());
+        boolean admitted = (!haveEvents || takesEntries()) && (free || hasRoom());
+        declined |= !admitted;
+        return admitted;
     }
 
     private void askProofIfLong() {
@@ -306,6 +310,7 @@ final class Follower implements Role {
     private void askResend(long after) {
         if (!resendAsked && takesEntries() && host.tails().hasRoom(replica, replica.leader())) {
             resendAsked = true;
+            declined = false;
             int leader = replica.leader();
             host.afterSync(() -> {
                 resendAsked = false;
@@ -316,7 +321,9 @@ final class Follower implements Role {
 
     private void askProof() {
         proofAskedAt = log.lastIndex();
-        host.send(replica.leader(), replica.ack(-1, true, 0));
+        int leader = replica.leader();
+        // The proof covers only what the ack does.
+        host.afterSync(() -> host.send(leader, replica.ack(-1, true, 0)));
     }
 
     @Nullable
@@ -338,6 +345,10 @@ final class Follower implements Role {
 
     @Override
     public boolean tick() {
+        if (declined && isLed()) {
+            // Commits may be waiting for this member, and the leader would not ask for seconds.
+            askResend(agreed());
+        }
         long commit = log.committedIndex();
         boolean atRest = commit == log.lastIndex();
         if (commit != commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {

@@ -68,6 +68,9 @@ public interface Host {
     /** Whether every node of the cluster knows how to stand aside. */
     boolean mayPassOver();
 
+    /** Whether every node of the cluster knows a {@link Message.VoteRefusal}. */
+    boolean mayRefuseAloud();
+
     /** Whether there is disk space for entries. */
     boolean canAppend();
 

@@ -36,6 +36,7 @@ final class Inbox {
             case Message.VoteRequest voteRequest -> Voter.onVoteRequest(replica, voteRequest);
             case Message.VoteResponse voteResponse ->
                 replica.role() instanceof Follower follower ? follower.onVoteResponse(voteResponse) : null;
+            case Message.VoteRefusal refusal -> onVoteRefusal(replica, from.node(), refusal);
             case Message.Probe probe -> {
                 replica.host.send(from.node(), replica.ack(-1, false, probe.id()));
                 yield null;
@@ -105,6 +106,16 @@ final class Inbox {
         QuorumReads reads = replica.reads();
         if (ack.echo() != 0 && reads != null) {
             reads.onEcho(from, ack);
+        }
+        return null;
+    }
+
+    private static @Nullable Rejection onVoteRefusal(Replica replica, int from, Message.VoteRefusal refusal) {
+        if (refusal.term() != replica.term()) {
+            return Terms.refuse(replica, from, refusal.term());
+        }
+        if (replica.role() instanceof Follower follower) {
+            follower.electionTimer.onVoteRefusal(from, refusal.votedFor());
         }
         return null;
     }

@@ -125,7 +125,7 @@ final class Progress implements Backlog {
     void rewind(Ack ack, boolean held) {
         long after = held ? ack.synced().index() : ack.resendAfter();
         // Each sealed batch that was in flight when the gap opened brings the same request.
-        boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.resendAfter();
+        boolean repeat = after == rewoundTo && !isOverdue(rewoundAt);
         if (ack.resendAfter() >= 0 && after <= log.lastIndex() && !repeat) {
             sent = after;
             divergedTerm = held ? 0 : ack.synced().term();
@@ -133,6 +133,13 @@ final class Progress implements Backlog {
             rewoundAt = host.now();
             load();
         }
+    }
+
+    /** Whether to stop waiting for an answer. Congestion is no reason to wait longer for a member that commits wait for. */
+    private boolean isOverdue(long since) {
+        long waited = host.now() - since;
+        return waited > host.resendAfter() || (waited > host.timing().retry() && matched < sent
+                && host.peers().keepsUp(node) && !isLearner() && isNeededToCommit());
     }
 
     private void load() {
@@ -270,7 +277,7 @@ final class Progress implements Backlog {
         load();
         boolean settled = matched == log.lastIndex() && incarnation != null
                 && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED;
-        if (!settled && !loading && host.now() - activeAt > host.resendAfter() && host.peers().hasRoom(node)) {
+        if (!settled && !loading && isOverdue(activeAt) && host.peers().hasRoom(node)) {
             probe();
         }
     }

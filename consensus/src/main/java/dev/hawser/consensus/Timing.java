@@ -7,6 +7,11 @@ public record Timing(long failure) {
         return failure / 12;
     }
 
+    /** The same, once it is known that those before may not win. */
+    long shortStagger() {
+        return failure / 60;
+    }
+
     /** Before a message that got no answer is sent again. */
     public long retry() {
         return failure / 2;

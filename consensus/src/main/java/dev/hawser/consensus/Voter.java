@@ -27,7 +27,7 @@ final class Voter {
         }
         ElectionCertificate basis = voteRequest.basis() != null ? voteRequest.basis() : voteRequest.headTerm();
         Rejection rejection = basis == null ? null : Terms.learn(replica, basis);
-        if (rejection != null || !(replica.role() instanceof Follower follower) || !deserves(replica, voteRequest)) {
+        if (rejection != null || !(replica.role() instanceof Follower follower)) {
             return rejection;
         }
         Host host = replica.host;
@@ -36,16 +36,24 @@ final class Voter {
                 new Message.VoteResponse(replica.shard, ballot, vote));
         if (!ballot.preVote()) {
             // Never twice, even for the same node: it may have restarted from an old disk and forgotten that it won.
-            if (replica.hardState().votedFor() == 0 && replica.leader() == 0) {
+            if (replica.hardState().votedFor() == 0 && replica.leader() == 0 && deserves(replica, voteRequest)) {
                 replica.save(
                         replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
                 host.afterSync(() -> sign(replica, ballot, incarnation, grant));
+            } else if (replica.leader() == 0 && replica.hardState().votedFor() != ballot.candidate()
+                    && host.mayRefuseAloud()) {
+                host.send(ballot.candidate(),
+                        new Message.VoteRefusal(replica.shard, ballot.term(), replica.hardState().votedFor()));
             }
         } else if (follower.electionTimer.standsByLeader()) {
             follower.electionTimer.defer(voteRequest);
-        } else {
-            follower.electionTimer.backed();
+        } else if (deserves(replica, voteRequest)) {
+            follower.electionTimer.backed(ballot);
             sign(replica, ballot, incarnation, grant);
+        } else if (follower.isLed()) {
+            follower.electionTimer.defer(voteRequest);
+        } else {
+            follower.electionTimer.hurry();
         }
         return null;
     }

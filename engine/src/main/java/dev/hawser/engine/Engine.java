@@ -182,6 +182,7 @@ public final class Engine {
         directoryWriter.answerApplied();
         endorser.review();
         loop.platform.connect(loop.directory.peersOf(loop.self()));
+        failureDetector.shareShardsWith(loop.directory.topology().shardPeers(loop.self()));
         loop.platform.directoryChanged();
         long version = loop.directory.version();
         flusher.afterSync(() -> failureDetector.directorySynced(version));

@@ -66,6 +66,7 @@ public final class Samples {
                                 new Message.RunRepairRequest(batch.shard(), batch.first().index()),
                                 new Message.RepairResponse(batch.shard(), batch),
                                 new Message.PassOver(batch.shard(), 2),
+                                new Message.VoteRefusal(batch.shard(), 2, 3),
                                 new Message.RollCall(new Id128(1, 2), new byte[]{3}),
                                 new Message.RollAnswer(new Id128(1, 2), new byte[]{4}),
                                 new Message.StandAside(batch.shard(), 2,

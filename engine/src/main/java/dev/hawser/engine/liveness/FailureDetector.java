@@ -11,9 +11,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -55,6 +57,9 @@ public final class FailureDetector {
     private volatile long viewedAwakeAt;
     private volatile long directoryVersion;
     private BitSet late = new BitSet();
+    private Set<Integer> shardPeers = Set.of();
+    /** Those of them that have been reached since they became so. */
+    private final Set<Integer> met = new HashSet<>();
     private long viewedAt;
     private long heartbeatsStaleUntil;
     private long cutOffUntil;
@@ -212,7 +217,8 @@ public final class FailureDetector {
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
         clientAccess.review(heartbeats);
         Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
-                clientAccess.isUnreachable(), wasCutOff(), heartbeats.stream().map(Heartbeat::condition).toList());
+                clientAccess.isUnreachable(), lostMostShardPeers() || wasCutOff(),
+                heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
@@ -224,6 +230,24 @@ public final class FailureDetector {
         congestion = condition.congested() || !peers(peer -> peer.condition().congested()).isEmpty();
         anyDiskFull = condition.diskFull() || !peers(peer -> peer.condition().diskFull()).isEmpty();
         swamped = !led.isEmpty() && writesPileUp(vitals.syncWait());
+    }
+
+    /** Call when the directory has changed. */
+    public void shareShardsWith(Set<Integer> nodes) {
+        shardPeers = nodes;
+        met.retainAll(nodes);
+    }
+
+    /** A node whose whole zone is cut off may still hear a neighbour there. */
+    private boolean lostMostShardPeers() {
+        int reached = 0;
+        for (int node : shardPeers) {
+            if (reachable(node)) {
+                met.add(node);
+                reached++;
+            }
+        }
+        return 2 * reached < met.size();
     }
 
     private void noteLateness(long awake, Affected affected) {

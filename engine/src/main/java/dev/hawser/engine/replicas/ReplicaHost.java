@@ -236,6 +236,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean mayRefuseAloud() {
+        return loop.directory.level() >= Build.SECOND_LEVEL;
+    }
+
+    @Override
     public boolean canAppend() {
         return loop.store.health() == Store.Health.OK;
     }

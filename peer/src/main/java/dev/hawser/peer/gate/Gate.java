@@ -173,6 +173,8 @@ public final class Gate {
             case Message.BlockAck _ -> null;
             // Only a replica can tell whether these are of its term, and from its leader or a seat.
             case Message.PassOver _,Message.StandAside _ -> null;
+            // It only steers a candidate's timer.
+            case Message.VoteRefusal _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
                 null;

@@ -27,6 +27,7 @@ import dev.hawser.peer.message.Message.RollCall;
 import dev.hawser.peer.message.Message.RunRepairRequest;
 import dev.hawser.peer.message.Message.SliceEnd;
 import dev.hawser.peer.message.Message.StandAside;
+import dev.hawser.peer.message.Message.VoteRefusal;
 import dev.hawser.peer.message.Message.VoteRequest;
 import dev.hawser.peer.message.Message.VoteResponse;
 import dev.hawser.peer.message.Message.Vouched;
@@ -121,6 +122,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
             case PassOver m -> start(40, m, out).number(m.term());
             case StandAside m -> m.incarnation().write(start(41, m, out).number(m.term()));
+            case VoteRefusal m -> start(42, m, out).number(m.term()).number(m.votedFor());
             case CosignRequest m -> m.body().write(start(7, m, out));
             case Cosignature m -> m.seal().write(m.body().write(start(8, m, out)));
             case CheckpointMessage m -> m.checkpoint().write(start(9, m, out));
@@ -168,6 +170,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 6 -> new Resign(Shards.read(in), in.number(), in.smallNumber());
             case 40 -> new PassOver(Shards.read(in), in.number());
             case 41 -> new StandAside(Shards.read(in), in.number(), Incarnation.read(in));
+            case 42 -> new VoteRefusal(Shards.read(in), in.number(), in.smallNumber());
             case 7 -> new CosignRequest(Shards.read(in), CheckpointBody.read(in));
             case 8 -> new Cosignature(Shards.read(in), CheckpointBody.read(in), Seal.read(in));
             case 9 -> new CheckpointMessage(Shards.read(in), Checkpoint.read(in));

@@ -113,6 +113,9 @@ public sealed interface Message {
     /** Answers a {@link VoteRequest}. */
     record VoteResponse(int shard, Ballot ballot, Vote vote) implements ForShard {}
 
+    /** At level 2: the sender denies the receiver its vote in this term, and has given it to {@code votedFor}, or 0. */
+    record VoteRefusal(int shard, long term, int votedFor) implements ForShard {}
+
     /** The leader gives up its term, and names who should stand first, or 0. */
     record Resign(int shard, long term, int successor) implements ForShard {}
 

@@ -209,6 +209,18 @@ class HealthTest {
         });
     }
 
+    @Test
+    void norDoesOneThatStillHeardANeighbourInItsZone() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            s.isolate(s.a, s.e);
+            s.run(5 * SECOND);
+            s.network.heal();
+            s.never(2900 * MILLI, "A leads", () -> s.anyLeads(s.a));
+            s.within(3 * SECOND, "A leads again", () -> s.anyLeads(s.a));
+        });
+    }
+
     private static void pause(Stage s, Machine node, long nanos) {
         node.boot().pause(true);
         s.run(nanos);

@@ -50,6 +50,23 @@ class SlowDiskTest {
         });
     }
 
+    @Test
+    void whatItDeclinedComesAtOnceWhenASecondFaultMakesItNeeded() {
+        Stage.play(Shape.plain(5, 5, SHARDS), s -> {
+            swampB(s);
+            s.isolate(s.d, s.e);
+            Call needed = s.send(s.a, s.newAppend());
+            s.run(10 * MILLI);
+            s.assume(s.last(s.b).index() < s.last(s.a).index());
+            s.network.heal();
+            s.d.kill();
+            s.e.kill();
+            s.b.stallDisk(false);
+            s.within(250 * MILLI, "the append is answered", () -> needed.reply() != null);
+            assertInstanceOf(Reply.Appended.class, needed.reply());
+        });
+    }
+
     /** Leaves B's queue of writes two thirds full, and still for 400 ms. */
     private static void swampB(Stage s) {
         s.until("B leads a shard", () -> leadsAShard(s));
