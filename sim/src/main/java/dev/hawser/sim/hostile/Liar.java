@@ -125,7 +125,7 @@ public final class Liar implements Watcher {
         };
     }
 
-    /** Repairs, standing aside, archiving and roll calls are rare in an honest run, so their messages are made up from the log. */
+    /** Repairs, refusals, standing aside, archiving and roll calls are rare in an honest run, so they are made up from the log. */
     @Override
     public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
@@ -133,6 +133,7 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.RepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RunRepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RepairResponse(batch.shard(), batch));
+            sent(boot, to, new Message.VoteRefusal(batch.shard(), batch.first().term(), liar.node));
             sent(boot, to, new Message.PassOver(batch.shard(), batch.first().term()));
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
