@@ -91,7 +91,7 @@ public final class Linger {
 
     private double busyMicros(long now) {
         double ample = settings.small() && now - throttledUntil >= 0 ? AMPLE_OWN_ROOM : AMPLE_ROOM;
-        double strain = Math.clamp((ample - Math.min(room, partnersRoom)) / STRAIN_SPAN, 0, 1);
+        double strain = MachineLoad.strain(Math.min(room, partnersRoom), ample, STRAIN_SPAN);
         return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
     }
 

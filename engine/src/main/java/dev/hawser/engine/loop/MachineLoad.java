@@ -25,7 +25,12 @@ public record MachineLoad(double cores, double idle, double stolen, double compi
 
     /** From 0 with {@code ample} room or more, to 1 with none. */
     public static double strain(double room, double ample) {
-        return Math.clamp((ample - room) / (ample - NO_ROOM), 0, 1);
+        return strain(room, ample, ample - NO_ROOM);
+    }
+
+    /** The same, reaching 1 with {@code span} less than is ample. */
+    static double strain(double room, double ample, double span) {
+        return Math.clamp((ample - room) / span, 0, 1);
     }
 
     /** Whether the host is holding the machine back, as it does one that has used up its share. */
