@@ -123,12 +123,22 @@ final class Stage {
         play(PLAYS, shape, script);
     }
 
+    /** In a cluster that an earlier release may still run in. */
+    static void playAtFirstLevel(Consumer<Stage> script) {
+        play(PLAYS, Shape.plain(5, 5, 1), false, script);
+    }
+
     /** Plays it with several seeds. With {@code -Dtrace=true} it prints all that happens, and {@code -Dplays=N} tries more. */
     static void play(int plays, Shape shape, Consumer<Stage> script) {
+        play(plays, shape, true, script);
+    }
+
+    private static void play(int plays, Shape shape, boolean raisesLevel, Consumer<Stage> script) {
         int played = 0;
         for (int seed = 1; seed <= MAX_SEEDS && played < plays; seed++) {
             World world = new World(new Dice(seed), shape, Boolean.getBoolean("trace") ? System.out::println : null);
-            Simulation.Result result = Simulation.judge(seed, world, () -> new Stage(world).perform(script));
+            Simulation.Result result = Simulation.judge(seed, world,
+                    () -> new Stage(world).perform(raisesLevel, script));
             if (result.failure() == null) {
                 played++;
             } else if (!(result.failure() instanceof OffScript)) {
@@ -139,9 +149,11 @@ final class Stage {
         assertEquals(plays, played, "seeds that followed the script");
     }
 
-    private void perform(Consumer<Stage> script) {
+    private void perform(boolean raisesLevel, Consumer<Stage> script) {
         nodes.forEach(Machine::start);
-        operator.raiseLevel();
+        if (raisesLevel) {
+            operator.raiseLevel();
+        }
         operator.createTenant(TENANT, 1, issued -> key = issued);
         until("the tenant exists", () -> key != null && world.history.directory().newestPendingHead() == null);
         settle();
