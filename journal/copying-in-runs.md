@@ -18,8 +18,9 @@ a second time is hashed, and its seal checked, and a bad record is [mended](mend
 The script also showed that the mender and the compactor took such a record for sound by its checksum, and kept it in place of its patch.
 
 A start that replayed a run with such an entry inside it indexed the spoilt hash, and then served the entry. It now takes no run that is not a chain, and the replica
-catches up from there. A spoilt entry at a record's end links to nothing, so it stays an uncommitted tail. That is open: by the code, its replica
-would blame the term's leader for two entries in one place, and follow only the next. Checking the last seal at a start would close it.
+catches up from there. A spoilt entry at a record's end links to nothing, so it stayed as an uncommitted tail, and by the code its replica
+would have blamed the term's leader for two entries in one place. A start now checks the seal of each replica's last uncommitted run, one signature for each flush. It drops a run that
+fails, and the replica counts as empty. The script for that also showed that a spoilt record which did not decode kept the node from starting.
 
 ## On an idle machine
 

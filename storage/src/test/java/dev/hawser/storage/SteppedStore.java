@@ -33,7 +33,7 @@ final class SteppedStore {
         writer.clear();
         background.clear();
         store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, settings,
-                new StoreHost(writer::add, background::add, () -> {}));
+                new StoreHost(writer::add, background::add, () -> {}, false));
         recovered = store.takeRecovered();
     }
 

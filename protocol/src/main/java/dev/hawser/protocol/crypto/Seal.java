@@ -46,6 +46,11 @@ public record Seal(KeyCertificate signer, byte[] signature, int turns, List<Hash
         return Sha256.of(root.write(cluster.write(Domain.SEAL.begin()).number(signer.node()).number(signer.rank())));
     }
 
+    /** Whether the key that it names signed this root. That shows damage, and says nothing of whose key it is. */
+    public boolean signs(Hash cluster, Hash root) {
+        return signer.key().verifier().signed(signedDigest(cluster, signer, root), signature);
+    }
+
     /** An equal seal, which shares the other's signer and signature if both are of one flush. */
     public Seal sharing(Seal other) {
         return Arrays.equals(signature, other.signature) && signer.equals(other.signer)

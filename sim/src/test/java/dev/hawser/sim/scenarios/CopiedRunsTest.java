@@ -7,6 +7,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
@@ -16,16 +17,21 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.sim.checks.NoFalseAlarms;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** History is copied in runs, of up to four entries here, so replicas cut the same log in different places. */
@@ -193,6 +199,76 @@ class CopiedRunsTest {
             s.b.start();
             s.settle();
             assertServesAll(s, s.b);
+        });
+    }
+
+    /** No later entry links to it, so only its seal can tell that this node, and not the leader, is at fault. */
+    @ParameterizedTest
+    @ValueSource(strings = {"alone", "in a block", "ending a run", "undecodable"})
+    void aSpoiltLastEntryIsNotTakenAtAStartAndAccusesNobody(String how) {
+        Stage.play(s -> {
+            s.world.watch(new NoFalseAlarms(s.world));
+            Request.Append victim = s.newAppend();
+            if (how.equals("ending a run")) {
+                cutOff(s, s.b);
+                write(s, 20);
+                while (s.last(s.a).index() % 4 != 3) {
+                    write(s, 1);
+                }
+                long index = write(s, victim).index;
+                write(s, 40);
+                s.network.heal();
+                s.settle();
+                assertEquals(new Store.Span(index - 3, index), s.b.boot().store().span(0, index));
+            } else {
+                if (how.equals("in a block")) {
+                    s.send(s.a, s.newAppend());
+                }
+                s.send(s.a, victim);
+                write(s, 5);
+                s.settle();
+            }
+            long term = s.replica(s.a).term();
+            s.b.killAndDeleteManifest();
+            spoil(s, s.b, how.equals("undecodable")
+                    ? Spot.find(s.b, STREAM.getBytes(StandardCharsets.UTF_8)).stream()
+                            .map(name -> new Spot(name.file(), name.offset() - 1)).skip(1).limit(1).toList()
+                    : Spot.find(s.b, victim));
+            for (int start = 0; start < 2; start++) {
+                s.b.start();
+                s.settle();
+                assertServesAll(s, s.b);
+                assertEquals(term, s.replica(s.b).term());
+                s.b.killAndDeleteManifest();
+            }
+            s.b.start();
+        });
+    }
+
+    /** Both read whole runs, which the store checks only by their records' checksums. */
+    @ParameterizedTest
+    @CsvSource({"export, 0", "export, 2", "archive, 0", "archive, 2"})
+    void aSpoiltRecordIsMendedAndReachesNoExportOrArchive(String reader, int pastInside) {
+        Stage.play(s -> {
+            List<Written> written = write(s, 60);
+            Written victim = written.get(written.indexOf(insideARun(written)) + pastInside);
+            s.run(30 * SECOND);
+            s.a.kill();
+            spoil(s, s.a, Spot.find(s.a, victim.append));
+            s.a.start();
+            s.until("A leads again", () -> s.replica(s.a).takesProposals());
+            assertEquals(0, repaired(s.a));
+            if (reader.equals("export")) {
+                assertThrows(DamagedException.class, () -> s.a.boot().engine().histories().local.scan(0, victim.index));
+            } else {
+                Archivist archivist = new Archivist(s.world, s.operator);
+                archivist.setArchive();
+                s.until("the archive is set", () -> s.a.boot().archive() != null);
+                archivist.flushAll();
+                assertTrue(s.replica(s.a).log().archived().through() >= victim.index);
+            }
+            s.until("it is repaired", () -> repaired(s.a) > 0);
+            assertServesAll(s, s.a);
         });
     }
 

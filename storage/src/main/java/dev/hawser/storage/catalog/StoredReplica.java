@@ -244,6 +244,12 @@ public final class StoredReplica {
         tail.add(pending);
     }
 
+    /** Its last uncommitted run is damaged. It may have acked that, so it counts as empty. */
+    public synchronized void loseLastRun(GarbageEstimator garbageEstimator) {
+        garbageEstimator.replaced(tail.removeLast());
+        lostData();
+    }
+
     /** The first few spilled runs that begin by this index. */
     public synchronized List<BatchSummary> spilled(long through, int most) {
         return tail.spilled(through, most);

@@ -29,6 +29,7 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.maintenance.Background;
+import dev.hawser.storage.recovery.IntactSeals;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.storage.write.RecordWriter;
 import java.io.IOException;
@@ -63,7 +64,8 @@ public final class LogStore implements Store {
         this.disk = disk;
         onProgress = host.onProgress();
         state = new DiskState(disk, settings.reserveBytes(), host.onProgress());
-        Recovery recovery = Recovery.run(disk, files, state, settings);
+        Recovery recovery = Recovery.run(disk, files, state, settings,
+                host.sealsAreReal() ? new IntactSeals(files.identity().cluster()) : _ -> true);
         catalog = recovery.catalog();
         indexer = recovery.indexer();
         index = indexer.index;

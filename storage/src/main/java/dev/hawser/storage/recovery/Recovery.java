@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Holes damage,
         Map<Integer, SavedReplica> replicas,
         boolean needsManifest) {
-    public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings) throws IOException {
+    public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings,
+            Predicate<SealedBatch> isIntact) throws IOException {
         files.settle();
         Manifest manifest = Manifest.load(disk, files.identity());
         long knownDurable = manifest == null ? 0 : manifest.catalog().address();
@@ -51,7 +53,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
                 return new Attempt(disk, files, settings, indexer, withNames(manifest, files), Map.of())
-                        .run(knownDurable);
+                        .run(knownDurable, isIntact);
             } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
@@ -61,13 +63,13 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         try {
             Attempt first = new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
                     Map.of());
-            Recovery recovery = first.run(knownDurable);
+            Recovery recovery = first.run(knownDurable, isIntact);
             if (!first.replay.missedRuns) {
                 return recovery;
             }
             first.indexer.close();
             return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
-                    first.replay.foundStarts).run(knownDurable);
+                    first.replay.foundStarts).run(knownDurable, isIntact);
         } catch (IndexDamagedException | DamagedException | InternalError e) {
             throw new IOException("the disk that holds " + disk + " changes what is read from it (" + e.getMessage()
                     + "); replace it", e);
@@ -112,7 +114,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             replay = new Replay(catalog, indexer.index, starts, this::index);
         }
 
-        Recovery run(long knownDurable) throws IOException {
+        Recovery run(long knownDurable, Predicate<SealedBatch> isIntact) throws IOException {
             indexer.load(from, settings.replayBytes() / 2);
             Losses losses = new Losses(replay::record);
             long end;
@@ -129,11 +131,24 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             dropDamagedDirectoryRecords(losses.all);
             Map<Integer, SavedReplica> replicas = new TreeMap<>();
             for (StoredReplica replica : catalog.replicas()) {
-                SavedReplica saved = saved(replica.image(), loadBase(replica));
+                Base base = loadBase(replica);
+                dropSpoiltEnd(replica, isIntact);
+                SavedReplica saved = saved(replica.image(), base);
                 replica.hardState = saved.hardState();
                 replicas.put(replica.shard, saved);
             }
             return new Recovery(catalog, indexer, end, losses.fresh, losses.all, replicas, damaged || filledMemtable);
+        }
+
+        /**
+         * An entry that was spoilt before its checksum was taken ends its log, since nothing links to it. If it stayed, its
+         * replica would blame the leader for the true one.
+         */
+        private void dropSpoiltEnd(StoredReplica replica, Predicate<SealedBatch> isIntact) {
+            BatchSummary last = replica.pending(replica.lastIndex());
+            if (last != null && !isIntact.test(runAt(replica.image(), last.address()))) {
+                replica.loseLastRun(catalog.garbageEstimator);
+            }
         }
 
         private void index(StoredReplica replica, BatchSummary kept) {

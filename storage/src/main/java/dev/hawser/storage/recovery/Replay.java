@@ -11,12 +11,14 @@ import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a log's records to a catalog. After a hole it keeps each run that still links to its shard's log. */
 final class Replay {
@@ -45,9 +47,8 @@ final class Replay {
                 // Its entries follow, and refer to it.
             }
             case RUN, ENTRY -> {
-                BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
-                // One that was spoilt before its checksum was taken ends its log, as on an old disk.
-                if (SealedBatch.isChain(decoded.entries())) {
+                BatchCodec.Decoded decoded = unlessSpoilt(record);
+                if (decoded != null) {
                     run(record, decoded);
                 }
             }
@@ -57,6 +58,16 @@ final class Replay {
             case NOTE -> catalog.putDirectoryRecord(record.number(), record.address());
             case LOSS -> catalog.lostData();
             case BASE -> rebase(record);
+        }
+    }
+
+    /** One that was spoilt before its checksum was taken ends its log, as on an old disk. */
+    private BatchCodec.@Nullable Decoded unlessSpoilt(LogRecord record) {
+        try {
+            BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
+            return SealedBatch.isChain(decoded.entries()) ? decoded : null;
+        } catch (MalformedException e) {
+            return null;
         }
     }
 
