@@ -51,7 +51,7 @@ class SettingsRemarksTest {
     @Test
     void aPathThatMayNotMeanWhatItSaysIsRefused() {
         for (String value : List.of("data# fast", "data ; fast", "data // fast", "~/data", "$HOME/data", "\"data",
-                "\u201cdata\u201d", "data\u200b", "= data", "# none")) {
+                "\u201cdata\u201d", "data\u200b", "my\u00a0data", "= data", "# none")) {
             assertRefused(value, "line 7: bad data");
         }
     }

@@ -33,7 +33,8 @@ public final class SettingsFile {
     private static final Pattern REMARK = Pattern.compile("(?:^|\\h)#.*", Pattern.DOTALL);
     private static final Pattern OUTER_BLANKS = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
     /** Another syntax's remark, quotation or shell expansion, or a character that cannot be seen. */
-    private static final Pattern DOUBTFUL_PATH = Pattern.compile("^[~=]|[#;$\"'\\p{Pi}\\p{Pf}\\p{C}]|\\h//|,$");
+    private static final Pattern DOUBTFUL_PATH = Pattern
+            .compile("^[~=]|[#;$\"'\\p{Pi}\\p{Pf}\\p{C}\\p{Z}&&[^ ]]|\\h//|,$");
 
     /** {@code text} is all that follows the equals sign. */
     private record Line(int number, String name, String text) {
@@ -170,8 +171,8 @@ public final class SettingsFile {
             }
             if (!line.isQuoted() && DOUBTFUL_PATH.matcher(line.value()).find() && !exists(line.value())) {
                 throw error(line.number(), "bad " + name + ": " + line.value() + " would be a new path of exactly that"
-                        + " name. Start a remark with \" #\" and write ~ and $ out in full, or put the path in"
-                        + " quotation marks");
+                        + " name. Start a remark with \" #\", write ~ and $ out in full and take out what cannot be seen,"
+                        + " or put the path in quotation marks");
             }
         }
         return named;
