@@ -20,16 +20,12 @@ final class Hedges {
 
     private static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MOST_APPEND_BYTES = 64 << 10;
-    /** So many appends earn one copy, of which a few can be saved. */
-    private static final int APPENDS_PER_COPY = 20;
-    private static final int MOST_CREDIT = 16 * APPENDS_PER_COPY;
 
     /** In the order in which they were first sent. */
     private final ArrayDeque<PendingCall> watched = new ArrayDeque<>();
     private final BiConsumer<NodeChannel, PendingCall> late;
     private final Runnable needsTimer;
     private long usualNanos;
-    private int credit = MOST_CREDIT;
 
     Hedges(BiConsumer<NodeChannel, PendingCall> late, Runnable needsTimer) {
         this.late = late;
@@ -37,10 +33,14 @@ final class Hedges {
     }
 
     void sent(PendingCall call) {
-        if (call.isAppend() && call.attempts == 1) {
-            credit = Math.min(credit + 1, MOST_CREDIT);
+        NodeChannel channel = call.active;
+        if (channel == null || call.attempts != 1) {
+            return;
         }
-        if (call.attempts == 1 && call.active != null && isShortTokenRead(call)) {
+        if (call.isAppend()) {
+            channel.appendHedges.earn(call.sentAt);
+        } else if (isShortTokenRead(call)) {
+            channel.readHedges.earn(call.sentAt);
             watched.add(call);
             needsTimer.run();
         }
@@ -61,20 +61,20 @@ final class Hedges {
                 if (now - call.sentAt < patience) {
                     return true;
                 }
-                // Its answer will not be timed, and is likely to take as long again.
-                channel.readTook(2 * (now - call.sentAt));
-                late.accept(channel, call);
+                if (channel.readHedges.spend()) {
+                    // Its answer will not be timed, and is likely to take as long again.
+                    channel.readTook(2 * (now - call.sentAt));
+                    late.accept(channel, call);
+                }
             }
         }
         return false;
     }
 
     /** {@code leaderMoved} says that the shard's other appends now go elsewhere, so this one will have to as well. */
-    boolean takesCopyOfAppend(PendingCall call, boolean leaderMoved, long now) {
-        boolean copies = now - call.sentAt > SLOW_APPEND_NANOS
-                && (leaderMoved || (call.bytes <= MOST_APPEND_BYTES && credit >= APPENDS_PER_COPY));
-        credit -= copies && !leaderMoved ? APPENDS_PER_COPY : 0;
-        return copies;
+    boolean takesCopyOfAppend(NodeChannel channel, PendingCall call, boolean leaderMoved, long now) {
+        return now - call.sentAt > SLOW_APPEND_NANOS
+                && (leaderMoved || (call.bytes <= MOST_APPEND_BYTES && channel.appendHedges.spend()));
     }
 
     static boolean isShortTokenRead(PendingCall call) {

@@ -64,6 +64,8 @@ final class NodeChannel implements NodeConnection.Listener {
 
     final String address;
     final AppendBacklog appends;
+    final HedgeBudget appendHedges;
+    final HedgeBudget readHedges;
     private final Dialler dialler;
     private final Passes passes;
     private final LastAnswer lastAnswer;
@@ -102,6 +104,8 @@ final class NodeChannel implements NodeConnection.Listener {
         redialAt = io.nanos();
         lateUntil = redialAt;
         appends = new AppendBacklog(redialAt);
+        appendHedges = new HedgeBudget(redialAt);
+        readHedges = new HedgeBudget(redialAt);
     }
 
     int node() {

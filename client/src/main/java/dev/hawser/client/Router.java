@@ -179,7 +179,7 @@ final class Router implements NodeChannel.Observer {
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
                 : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
-                || (call.isAppend() && hedges.takesCopyOfAppend(call, otherLeader(channel, call) != 0, now))) {
+                || (call.isAppend() && hedges.takesCopyOfAppend(channel, call, otherLeader(channel, call) != 0, now))) {
             overdue(channel, call);
         }
     }
