@@ -23,6 +23,9 @@ public final class SelfCheck {
     public static final double TIGHT_ROOM = 0.25;
     /** How far a node's room must be below its peers' usual one for it to be busy. */
     public static final double BUSY_MARGIN = 0.12;
+    /** A core that is overrun or throttled cannot wait for that average. Its room is held within a margin of one over this time. */
+    private static final double RECENT_NANOS = 500e6;
+    private static final double RECENT_MARGIN = 0.15;
     /** A reading of a fifth of a second is no finer than this. */
     private static final double NO_IDLE = 0.06;
     private static final int TIMES_SLOWER = 4;
@@ -48,7 +51,8 @@ public final class SelfCheck {
     private long roundTrip;
     private long syncDelay;
     private long diskStill;
-    private double room;
+    private double settledRoom;
+    private double recentRoom = 1;
     private long lastWait;
     private boolean overrun;
     private NodeHealth previous = NodeHealth.STARTING;
@@ -104,7 +108,7 @@ public final class SelfCheck {
             health = NodeHealth.BEHIND;
         }
         Condition own = new Condition(health, disk == Store.Health.FULL, vitals.diskStill() > timeouts.queueing(),
-                congested, delay, lateness, room);
+                congested, delay, lateness, room());
         noteChange(own);
         return own;
     }
@@ -115,8 +119,12 @@ public final class SelfCheck {
         checkedAt = now;
         MachineLoad load = loop.platform.machineLoad();
         // The cores are idle while the process is paused, which says nothing of its room.
-        room += (load.room() - room)
-                * Math.min(1, (Math.max(0, elapsed - paused) + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
+        double ran = Math.max(0, elapsed - paused) + 1.0;
+        settledRoom += (load.room() - settledRoom)
+                * Math.min(1, ran / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
+        boolean squeezed = load.cores() < 2 && (overrun || load.isThrottled());
+        recentRoom += ((squeezed ? load.room() : settledRoom) - recentRoom)
+                * Math.min(1, elapsed / RECENT_NANOS);
         // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
         boolean shared = vitals.diskStill() < timeouts.sharedStall()
                 && 2 * peers.stream().filter(Condition::diskWaiting).count() >= Math.max(1, peers.size());
@@ -139,18 +147,21 @@ public final class SelfCheck {
         long wait = Math.max(vitals.late(), vitals.frameWait());
         overrun = throttled || (full && Math.min(lastWait, wait) > timeouts.harmlessPause());
         lastWait = wait;
-        if (overrun) {
-            room = Math.min(room, -load.stolen());
-        }
         return throttled ? 0 : pause;
     }
 
+    /** A moment with a full core is common, and shedding for it would only fill the peers: journal/stable-under-strain.md. */
     boolean isOverrun() {
-        return overrun;
+        return overrun && recentRoom < 0;
+    }
+
+    private double room() {
+        return Math.min(settledRoom, recentRoom + RECENT_MARGIN);
     }
 
     void expectRoom(double change) {
-        room = Math.clamp(room + change, -1, 1);
+        settledRoom = Math.clamp(settledRoom + change, -1, 1);
+        recentRoom = Math.clamp(recentRoom + change, -1, 1);
     }
 
     /** The worst reason to give all shards away, or {@link NodeHealth#WELL}. */
@@ -176,7 +187,7 @@ public final class SelfCheck {
         double usualRoom = usualRoom(peers.stream().mapToDouble(Condition::room));
         // It stays busy until it has made up half of the margin.
         double margin = previous == NodeHealth.BUSY ? BUSY_MARGIN / 2 : BUSY_MARGIN;
-        return room < TIGHT_ROOM && room < usualRoom - margin;
+        return room() < Math.min(TIGHT_ROOM, usualRoom - margin);
     }
 
     /** The median, so that one liar makes nobody busy. It is NaN if there are none, or one does not say. */

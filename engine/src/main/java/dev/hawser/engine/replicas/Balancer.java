@@ -27,8 +27,6 @@ public final class Balancer {
     private static final double AMPLE_ROOM = SelfCheck.TIGHT_ROOM + 0.1;
     /** A shard returns to a home that will have this much less room than its stand-in, so that equals agree. */
     private static final double SLACK = 0.02;
-    /** An heir that is left with less would soon be overrun itself. */
-    private static final double LEAST_ROOM = 0.05;
     private static final long GAP_NANOS = 3_000_000;
     /** Handing everything over at once ends no sooner, and has a higher peak: journal/few-leaders.md. */
     private static final long URGENT_GAP_NANOS = GAP_NANOS / 8;
@@ -143,8 +141,8 @@ public final class Balancer {
             return null;
         }
         if (view.isOverrun()) {
-            // Light shards go too, since their own appends would wait. It is no help that most peers are as full.
-            return toRoomiest(shard, handOver, members, LEAST_ROOM + rooms.cost(shard.id));
+            // Light shards go too, since their own appends would wait. An heir with less room would soon be overrun itself.
+            return toRoomiest(shard, handOver, members, SelfCheck.TIGHT_ROOM + rooms.cost(shard.id));
         }
         return own == NodeHealth.BUSY ? relief(shard, handOver, members) : null;
     }

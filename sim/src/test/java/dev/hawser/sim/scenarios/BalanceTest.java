@@ -109,12 +109,13 @@ class BalanceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 2, true", "0, 1, false", "0.5, 2, false"})
-    void aNodeWhoseCoresAreFullAndWhoseTimersRunLateShedsAtOnce(double idle, int lateTicks, boolean sheds) {
+    @CsvSource({"0, 6, 0", "0, 2, 3", "0, 1, 3", "0.5, 2, 4"})
+    void aNodeWhoseCoresAreFullAndWhoseTimersRunLateShedsAllWithinASecondAndLittleForAMoment(double idle, int lateTicks,
+            int kept) {
         play(boxes -> {
             Stage s = boxes.s;
             boxes.load(10);
-            long before = boxes.led(s.a);
+            assertEquals(4, boxes.led(s.a));
             s.a.reportLoad(() -> new MachineLoad(CORES, idle, 0.2));
             for (int i = 0; i < lateTicks; i++) {
                 s.a.boot().pause(true);
@@ -123,7 +124,7 @@ class BalanceTest {
                 s.run(MILLI);
             }
             s.run(200 * MILLI);
-            assertEquals(sheds ? 0 : before, boxes.led(s.a));
+            assertEquals(kept, boxes.led(s.a));
         });
     }
 
@@ -141,6 +142,19 @@ class BalanceTest {
             s.run(4 * SECOND);
             throttle(s, s.a);
             assertEquals(0, boxes.led(s.a));
+        });
+    }
+
+    /** As in a rotation. Their averages still show the room that they had. */
+    @Test
+    void anOverrunNodeOnlyEvensOutWithPeersThatFilledUpWithIt() {
+        play(boxes -> {
+            Stage s = boxes.s;
+            boxes.load(20);
+            assertEquals(4, boxes.led(s.a));
+            s.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(CORES, 0, 0.2)));
+            throttle(s, s.a);
+            assertEquals(2, boxes.led(s.a));
         });
     }
 
