@@ -168,7 +168,7 @@ final class Leader implements Role {
 
     private void matchProgressToConfiguration() {
         Configuration configuration = log.configuration();
-        changing = configuration.target() != configuration.generation();
+        changing = configuration.isMoving();
         progresses = Arrays.stream(replica.members().others)
                 .mapToObj(
                         node -> Objects.requireNonNullElseGet(progress(node),

@@ -69,6 +69,7 @@ public final class Engine {
     private final Flusher flusher;
     private final Linger linger;
     private final CatchUp catchUp;
+    private final ShardTable hosted;
     private final ShardSet shards;
     private final Balancer balancer;
     private final DirectoryFreshness freshness;
@@ -98,7 +99,7 @@ public final class Engine {
     public Engine(Settings settings, Signer signer, Directory directory, Store store, Platform platform,
             boolean firstBoot) {
         boot = platform.random().nextLong();
-        ShardTable hosted = new ShardTable(directory.shardCount());
+        hosted = new ShardTable(directory.shardCount());
         loop = new Loop(settings, platform, directory, store);
         Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
         failureDetector = new FailureDetector(loop, boot);
@@ -162,7 +163,7 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
-            catchUp.eachSecond(failureDetector.room(loop.self()));
+            catchUp.eachSecond(failureDetector.room(loop.self()), hosted);
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();

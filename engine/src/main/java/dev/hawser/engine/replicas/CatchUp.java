@@ -137,8 +137,10 @@ public final class CatchUp {
         return next;
     }
 
-    public void eachSecond(double room) {
-        pace.eachSecond(room, convoys.all());
+    public void eachSecond(double room, ShardTable hosted) {
+        pace.eachSecond(room, convoys.all(), hosted.all().stream()
+                .filter(shard -> shard.replica.log().configuration().isMoving())
+                .mapToInt(shard -> shard.id));
         List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
         reader.runs.eachSecond();
         releaseAhead(_ -> true);

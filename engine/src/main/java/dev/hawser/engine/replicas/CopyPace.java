@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Holds a node's copies to learners below what its {@link Budget} would allow, while it is short of room. They then go
@@ -20,6 +23,8 @@ final class CopyPace {
     private static final long REPLACEMENT_NANOS = 95 * SECOND_NANOS;
     /** A leader moves one shard at a time, and its learners' links cost something for as long as they last. */
     private static final long MOVE_NANOS = 20 * SECOND_NANOS;
+    /** A copy that is late is given this long, so that it does not take the whole budget at once. */
+    private static final long LAST_NANOS = 2 * SECOND_NANOS;
     /** What the copies may take however little is left, so that a short one is not drawn out. */
     private static final double LEAST_SHARE = 0.025;
     /** A quarter of the room beyond this is used to end sooner. */
@@ -45,6 +50,8 @@ final class CopyPace {
 
     private final Loop loop;
     private final IdentityHashMap<Backlog, Long> deadlines = new IdentityHashMap<>();
+    /** When this node first saw each shard have a learner, whoever led it then. */
+    private Map<Integer, Long> learningSince = Map.of();
     private final Account replacements;
     private final Account moves;
     /** The replacements that go first. It is empty while all go together. */
@@ -73,7 +80,7 @@ final class CopyPace {
                 replacements.opensAt = loop.now() + loop.timeouts.request();
             }
             long whole = backlog.urgency() == Urgency.MOVE ? MOVE_NANOS : REPLACEMENT_NANOS;
-            deadlines.put(backlog, loop.now() + (long) (whole * (double) left(backlog) / backlog.last()));
+            deadlines.put(backlog, learningSince.getOrDefault(backlog.shard(), loop.now()) + whole);
         }
     }
 
@@ -84,8 +91,11 @@ final class CopyPace {
     /**
      * @param room see {@link dev.hawser.engine.liveness.Condition#room}
      * @param waiting the backlogs that wait for a slice, or are being read
+     * @param learning the shards of this node that have a learner
      */
-    void eachSecond(double room, List<Backlog> waiting) {
+    void eachSecond(double room, List<Backlog> waiting, IntStream learning) {
+        learningSince = learning.boxed()
+                .collect(Collectors.toMap(shard -> shard, shard -> learningSince.getOrDefault(shard, loop.now())));
         deadlines.keySet().removeIf(backlog -> !backlog.isWanted() || !backlog.isLearner() || left(backlog) == 0);
         foremost = room < SCANT_ROOM ? foremostOf(waiting) : List.of();
         double least = loop.budget.cores() * Math.max(LEAST_SHARE, (room - KEPT_ROOM) / 4);
@@ -122,7 +132,8 @@ final class CopyPace {
     private double neededShare(Account account) {
         long entriesPerSecond = deadlines.entrySet().stream()
                 .filter(each -> account(each.getKey().urgency()).equals(account))
-                .mapToLong(each -> left(each.getKey()) / Math.max(1, (each.getValue() - loop.now()) / SECOND_NANOS))
+                .mapToLong(
+                        each -> left(each.getKey()) * SECOND_NANOS / Math.max(LAST_NANOS, each.getValue() - loop.now()))
                 .sum();
         return entriesPerSecond * nanosPerEntry / SECOND_NANOS;
     }

@@ -52,6 +52,10 @@ public record Configuration(int generation, List<Integer> voters, int target, Li
         return member != null && seal.signer().rank() >= member.keyFloor;
     }
 
+    public boolean isMoving() {
+        return target != generation;
+    }
+
     public boolean isVoter(int node) {
         return voters.contains(node) || (joint && incoming.contains(node));
     }

@@ -165,6 +165,32 @@ class BudgetTest {
         });
     }
 
+    /** Otherwise each hand-over would put the end off. */
+    @Test
+    void aLeaderThatTakesACopyOverKeepsItsDeadline() {
+        play(6 << 20, (s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(machine.equals(f) ? 1 : CORES, 0, 0)));
+            s.run(20 * SECOND);
+            long end = s.last(s.a).index();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.within(100 * SECOND, "the copy begins", () -> hasCopied(s, f, 5));
+            Stage.Dam copy = s.dam(Message.Copy.class, f);
+            s.run(20 * SECOND);
+            for (int pauses = 0; pauses < 100 && !s.anyLeads(s.b, s.c, s.d, s.e); pauses++) {
+                s.a.boot().pause(true);
+                s.run(SECOND / 20);
+                s.a.boot().pause(false);
+                s.run(SECOND / 25);
+            }
+            assertTrue(s.anyLeads(s.b, s.c, s.d, s.e));
+            copy.remove();
+            s.within(14 * SECOND, "F has the history", () -> hasCopied(s, f, end));
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(1, 0.5, 0)));
+            s.untilMoved(s.a, s.b, s.c, s.d, f);
+        });
+    }
+
     /** Otherwise their leader would read the history once for each. */
     @Test
     void newMembersKeepToThePaceOfTheSlowest() {
