@@ -175,6 +175,10 @@ final class Follower implements Role {
         electionTimer.heardLeader();
         boolean admitted = (!haveEvents || takesEntries()) && (free || hasRoom());
         declined |= !admitted;
+        if (admitted && log.committedIndex() == log.lastIndex()) {
+            // The wait for a commit starts now. The last tick that saw this replica at rest may be long past.
+            commitSeenAt = host.now();
+        }
         return admitted;
     }
 

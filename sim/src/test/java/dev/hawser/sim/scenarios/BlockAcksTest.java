@@ -20,6 +20,7 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -202,6 +203,26 @@ class BlockAcksTest {
                             new Message.BlockAck(forgedBlock.block().root(), new BitSet())));
             s.run(MILLI);
             assertFalse(real.isCommitted());
+        });
+    }
+
+    /** Among thousands of replicas, a calm one's timers run as seldom as they do here. */
+    @Test
+    void aReplicaAtRestGivesAnEntrysAcksTheirTimeBeforeItAsks() {
+        Stage.play(s -> {
+            Withheld block = Withheld.fromB(s);
+            Stage.Dam probes = s.dam((from, _, message) -> from.machine.equals(s.b) && message instanceof Message.Probe
+                    && isOfShardZero(s, from, message));
+            s.b.boot().pause(true);
+            s.run(280 * MILLI);
+            // Straight to its mailbox, so that the block is taken before the first tick.
+            s.b.boot().engine().receive(Stage.peer(s.a.signer()),
+                    ByteBuffer.wrap(s.forger.frame(block.sent(s.a, Message.Entries.class))));
+            s.b.boot().pause(false);
+            s.run(100 * MILLI);
+            assertEquals(block.index, s.last(s.b).index());
+            assertEquals(List.of(), probes.held);
+            s.within(400 * MILLI, "B asks for the acks", () -> !probes.held.isEmpty());
         });
     }
 
