@@ -3,6 +3,7 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -16,6 +17,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
@@ -74,6 +76,26 @@ class BlockAcksTest {
             block.deliverAcks(s.a, s.a);
             s.deliver(s.c, s.b, new Message.BlockAck(Hash.ZERO, new BitSet()));
             s.run(MILLI);
+            assertFalse(block.isCommitted());
+            block.deliverAcks(s.c);
+            assertTrue(block.isCommitted());
+        });
+    }
+
+    /** The move stays at its first step, since the other new member is down. */
+    @Test
+    void aLearnersAckMakesNoMajority() {
+        Stage.play(7, 1, s -> {
+            Machine learner = s.nodes.get(5);
+            s.nodes.get(6).kill();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, learner, s.nodes.get(6)));
+            s.until("the learner is recovered", () -> s.replica(learner) != null
+                    && s.replica(learner).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
+            s.commit(s.a);
+            s.run(SECOND);
+            Withheld block = Withheld.fromB(s);
+            block.deliverBlock();
+            block.deliverAcks(s.a, learner);
             assertFalse(block.isCommitted());
             block.deliverAcks(s.c);
             assertTrue(block.isCommitted());

@@ -68,6 +68,8 @@ class GivingWayTest {
     void aMinorityOfWitnessesUnseatsNobody() {
         Stage.play(s -> {
             block(s);
+            // Until their findings have arrived, the others are no witnesses.
+            s.run(SECOND);
             find(s.b, s.a, ProbeResult.SILENT);
             find(s.c, s.a, ProbeResult.SILENT);
             assertNoElection(s);

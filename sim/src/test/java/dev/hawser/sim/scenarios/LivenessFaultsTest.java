@@ -268,13 +268,16 @@ class LivenessFaultsTest {
             s.until("the twin is recovered",
                     () -> s.replica(twin).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
             s.world.scrap(twin);
-            s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack ack
-                    && ack.incarnation().recoveryStatus() == RecoveryStatus.UNVERIFIED
-                    && ack.synced().equals(s.last(s.b)));
+            Stage.Dam reseating = s
+                    .dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack ack
+                            && ack.incarnation().recoveryStatus() == RecoveryStatus.UNVERIFIED
+                            && ack.synced().equals(s.last(s.b)));
             s.c.boot().pause(false);
             s.until("C gives up its seat",
                     () -> s.replica(s.c).incarnation().recoveryStatus() == RecoveryStatus.UNVERIFIED);
             s.isolate(s.d, s.e);
+            // Only C's acks can correct what a late one from the twin tells the leader.
+            reseating.remove();
 
             CompletableFuture<Reply> replayed = s.c.boot().engine().vouch(old);
             assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);

@@ -26,6 +26,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -88,7 +89,9 @@ class TrimmingTest {
     /** Commits some events, and waits until every running member has trimmed them all. */
     private static void trimAll(Stage s, int events) {
         IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
-        long last = s.world.history.log(0).size();
+        // A certificate can commit together with the last event, and needs no volume of its own.
+        long last = s.world.history.log(0).reversed().stream().map(fact -> fact.entry)
+                .filter(entry -> entry.body() instanceof EventBatch).findFirst().orElseThrow().index();
         s.within(60 * SECOND, "all is trimmed", () -> members(s).stream().allMatch(member -> trimmed(member) >= last));
     }
 
