@@ -356,6 +356,7 @@ public final class ClientPort {
             Batch batch = encoding;
             encoding = new Batch();
             settle(batch, write);
+            delayAcks();
         }
 
         /** Gives back what the batch holds once it has left, or never will. */

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -160,6 +161,16 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
 
     /** All that was encoded since the last call has been written. The future completes when it has left, or never will. */
     protected void written(ChannelFuture write) {}
+
+    /**
+     * On a connection that is mostly idle, Linux acknowledges what arrives at once, in a packet of its own. Told not to, it
+     * waits up to 40 ms for a request or reply to carry that. It forgets this whenever the wait runs out, so say it after each write.
+     */
+    protected final void delayAcks() {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
+        }
+    }
 
     /** The connection closed before this item was encoded. */
     protected void dropped(T item) {}

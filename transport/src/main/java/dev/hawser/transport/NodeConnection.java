@@ -7,7 +7,6 @@ import dev.hawser.wire.WireWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -190,17 +189,11 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
         }
     }
 
-    /**
-     * On a connection that is mostly idle, Linux acknowledges a reply at once, in a packet of its own. Told not to, it
-     * waits up to 40 ms for the next request to carry that. The kernel forgets this whenever the wait runs out.
-     */
     @Override
     protected void written(ChannelFuture write) {
         pace.wrote(encodedBytes, System.nanoTime());
         encodedBytes = 0;
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            socket.config().setTcpQuickAck(false);
-        }
+        delayAcks();
     }
 
     @Override
