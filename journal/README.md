@@ -9,6 +9,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [One rule for the client: signed routes and leases](client-trust.md)
 - [One round for every client](one-round.md)
 - [One verdict on a node, and leadership that follows it](node-health.md)
+- [Remedies that made a full replica set fuller](stable-under-strain.md)
 - [Admin commands take two nodes' word](two-witnesses.md)
 - [One budget for background work](budget.md), [copying history in runs](copying-in-runs.md), and [pacing copies to a deadline](pacing-to-a-deadline.md)
 - [Moves and a rotation on a machine with no idle time](a-crowded-machine.md)
