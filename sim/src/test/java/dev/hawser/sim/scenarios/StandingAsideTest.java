@@ -236,8 +236,10 @@ class StandingAsideTest {
             List<Message> proofs = news.held.stream().map(Stage.Dam.Held::message)
                     .filter(Message.CheckpointMessage.class::isInstance).toList();
             starve(s, s.c);
+            long seatedAt = s.last(s.c).index();
             restart(s.allBut(s.c));
             s.commit(s.a, s.b, s.d, s.e);
+            s.assume(s.last(s.c).index() == seatedAt); // Unless C itself won an election.
             assertTrue(s.replica(s.c).hardState().fence() > s.last(s.c).term());
 
             proofs.forEach(proof -> s.deliver(s.a, s.c, proof));
