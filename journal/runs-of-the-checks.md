@@ -214,5 +214,5 @@ The clients gave up on appends only around the outages of a majority. All ten di
 
 | Found | |
 |---|---|
-| Seed 820317300069: a read is not answered within 30 s of the end | It is answered rightly after 36 s, while the store is slow. A node sets no deadline on a read that waits for the archive; only the caller does. Open, and the check is unchanged. |
+| Seed 820317300069: a read is not answered within 30 s of the end | It is answered rightly after 36 s, while the store is slow. A node set no deadline on a read that waits for the archive. Since `aeff977d` it does, and the check is unchanged. |
 | Torture's seed 7: an append needs the archive, which the audit of a restore has unmounted | A flood had given that stream a UUID, so each shorter id might have been archived, as documented. With no append there was no lost token, and two more complaints followed. The audit's ids are now longer than any other. |
