@@ -54,6 +54,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Storing a seal once](shared-seals.md)
 - [Taking the store off the loop](store-off-the-loop.md)
 - [A pass for each node in place of the key](passes.md)
+- [A pass never leaves its node](relayed-passes.md)
 - [Tuning the peers](peers.md)
 - [Placement in a few replica sets](placement.md)
 - [What we took from prior art and the first measurements](prior-art-and-measurements.md)

@@ -19,7 +19,7 @@ of the secret, and its public key. HTTPS checks the secret with two hashes. A pa
 was enrolled again. Refusing a pass once the directory retires its rank would fail requests in flight at each rotation. So it
 is held against the certificate of its own connection, and a node closes old connections after clients have left them.
 
-**Receipts** are the one place where a node calls others for a client. That call takes a pass for any key in force.
+**Receipts** are the one place where a node calls others for a client. That call took a pass for any key in force, which [was a leak](relayed-passes.md).
 
 **Whose Ed25519.** A signature took 400 µs in the JDK, 100 µs as ECDSA there, and 21 µs in Bouncy Castle. With a key for
 each of 40,000 tenants and five nodes, that is 80 s of the client's thread against 4 s. We took the 7 MB dependency.

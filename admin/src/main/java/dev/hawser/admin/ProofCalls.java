@@ -60,6 +60,7 @@ public record ProofCalls(HawserClient client, String tenant) {
         return call(node, GROUNDS, request().list(bodies, CheckpointBody::write), TrustEvidence::read);
     }
 
+    /** At a member of the directory. It takes a node's certificate, and no credential. */
     public CompletableFuture<Seal> attest(int node, List<CheckpointBody> bodies) {
         return call(node, ATTEST, request().list(bodies, CheckpointBody::write), Seal::read);
     }

@@ -1,7 +1,10 @@
 package dev.hawser.admin;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Key;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
@@ -9,14 +12,17 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One question for many nodes, which the operator gives to one of them.
@@ -29,6 +35,32 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
     /** They change nothing, and the nodes that carry the answers learn nothing of a tenant. */
     public static final Set<String> OPERATIONS = Set.of(AdminClient.STATUS, AdminClient.VERSION, AdminClient.MARK,
             AdminClient.NEXT_KEYS);
+
+    /**
+     * A roll call as it travels. Every node sees it, so its signature is good for nothing else, and not for long.
+     *
+     * @param keyName the {@link Key#name()} of the credential that asks
+     */
+    public record Signed(RollCall call, long timeMillis, byte[] keyName, byte[] signature) {
+        /** A node whose clock differs by more does not answer, and is called directly. */
+        public static final Duration GOOD_FOR = Duration.ofMinutes(1);
+
+        /** The credential that asks. Null unless it is in force, and signed this at about this time. */
+        public @Nullable Credential asker(Directory directory, long nowMillis) {
+            return timeMillis < nowMillis - GOOD_FOR.toMillis() || timeMillis > nowMillis + GOOD_FOR.toMillis()
+                    ? null
+                    : directory.signer(keyName, call.question(directory.cluster(), timeMillis, keyName), signature);
+        }
+
+        public byte[] encode() {
+            return call.write(new WireWriter()).number(timeMillis).raw(keyName).raw(signature).toBytes();
+        }
+
+        public static Signed decode(byte[] bytes) {
+            return WireReader.whole(bytes, in -> new Signed(read(in), in.number(), in.raw(Key.NAME_BYTES),
+                    in.raw(SigningKey.SIGNATURE_BYTES)));
+        }
+    }
 
     /** A node's result or refusal, and its seal on that and the question. */
     public record Answer(byte[] reply, Seal seal) {
@@ -51,6 +83,16 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
                 throw Calls.failure(in.choice(List.of(ErrorCode.values())), in.string());
             });
         }
+    }
+
+    public Signed sign(Hash cluster, Key key, long timeMillis) {
+        byte[] name = key.name();
+        return new Signed(this, timeMillis, name,
+                SigningKey.fromSeed(key.seed()).sign(question(cluster, timeMillis, name)));
+    }
+
+    private Hash question(Hash cluster, long timeMillis, byte[] keyName) {
+        return Sha256.of(write(cluster.write(Domain.ROLL_QUESTION.begin())).number(timeMillis).raw(keyName));
     }
 
     public Answer answer(Signer signer, Reply reply) {
@@ -81,11 +123,11 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
                 .of(nonce.write(cluster.write(Domain.ROLL_CALL.begin())).string(operation).bytes(body).bytes(reply));
     }
 
-    public WireWriter write(WireWriter out) {
+    private WireWriter write(WireWriter out) {
         return nonce.write(out).bytes(nodes.toByteArray()).string(operation).bytes(body);
     }
 
-    public static RollCall read(WireReader in) {
+    private static RollCall read(WireReader in) {
         RollCall call = new RollCall(Id128.read(in), BitSet.valueOf(in.bytes()), in.string(), in.bytes());
         WireReader.require(OPERATIONS.contains(call.operation), "no roll call may ask that");
         return call;

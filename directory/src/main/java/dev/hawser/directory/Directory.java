@@ -332,6 +332,11 @@ public final class Directory implements Membership {
         return stateMachine.authenticator.authenticate(key);
     }
 
+    /** The credential with this key's name, or null unless it is in force and made the signature. */
+    public @Nullable Credential signer(byte[] keyName, Hash digest, byte[] signature) {
+        return stateMachine.authenticator.signer(keyName, digest, signature);
+    }
+
     /** The version below which a node cannot know this key or pass yet; 0 if it is malformed. */
     public static long notBefore(String key) {
         return Authenticator.notBefore(key);

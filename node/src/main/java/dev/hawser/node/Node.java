@@ -45,6 +45,7 @@ import dev.hawser.storage.impl.LogStore;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.ConnectionBuffers;
+import dev.hawser.transport.Identity;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Sockets;
 import java.io.IOException;
@@ -169,8 +170,7 @@ public final class Node implements NodeContext, AutoCloseable {
         AdminOperations.register(this, operations());
         ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
-        ClientPort port = new ClientPort(shown -> new PassFilter(engine().directory(), shown, this::dispatch),
-                buffers, refusals());
+        ClientPort port = new ClientPort(this::handlerFor, buffers, refusals());
         // The port bounds its own connections, by who pays for them.
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
                 Integer.MAX_VALUE, secured -> admit(secured, port), refusals()));
@@ -188,6 +188,12 @@ public final class Node implements NodeContext, AutoCloseable {
         Future<?> watches = threads().heartbeats().scheduleWithFixedDelay(archive::tick, ArchiveWatch.TICK_SECONDS,
                 ArchiveWatch.TICK_SECONDS, TimeUnit.SECONDS);
         onClose(() -> watches.cancel(false));
+    }
+
+    private ClientPort.Handler handlerFor(Sockets.Secured secured) {
+        PassFilter filter = new PassFilter(engine().directory(), secured.local(), this::dispatch);
+        Identity caller = secured.remote();
+        return caller.role() == Identity.Role.NODE ? operations.servingNode(caller.node(), filter) : filter;
     }
 
     private void admit(Sockets.Secured secured, ClientPort port) {

@@ -1,6 +1,5 @@
 package dev.hawser.node;
 
-import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
@@ -27,14 +26,12 @@ final class PassFilter implements ClientPort.Handler {
         void handle(Request request, Reservation reservation, Consumer<Reply> reply);
     }
 
-    private final Directory directory;
     private final PayerRules payers;
     private final Inside inside;
     private final @Nullable String addressee;
 
     /** {@code shown} is the certificate that this node showed on a client's connection. Without one, it takes no pass. */
     PassFilter(Directory directory, @Nullable Identity shown, Inside inside) {
-        this.directory = directory;
         this.inside = inside;
         payers = new PayerRules(directory);
         addressee = shown == null ? null : Pass.addressee(shown.node(), shown.rank());
@@ -75,18 +72,6 @@ final class PassFilter implements ClientPort.Handler {
 
     private boolean isForHere(Request request) {
         String key = request.key();
-        return !Pass.isOne(key) || (addressee != null && (key.startsWith(addressee) || isRelayed(request)));
-    }
-
-    /**
-     * A node that makes a receipt asks the directory's members to attest, and has only the pass that it was shown. While
-     * its key is in force, they tell it nothing that its own directory does not.
-     */
-    private boolean isRelayed(Request request) {
-        if (!(request instanceof Request.Call call && call.operation().equals(ProofCalls.ATTEST))) {
-            return false;
-        }
-        Pass pass = Pass.parse(call.key());
-        return pass != null && pass.rank() >= directory.keyFloor(pass.node());
+        return !Pass.isOne(key) || (addressee != null && key.startsWith(addressee));
     }
 }

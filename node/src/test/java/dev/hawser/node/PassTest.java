@@ -24,6 +24,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.wire.WireWriter;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -73,12 +74,31 @@ class PassTest implements NodeConnection.Listener {
         for (Request request : List.of(read(seen), new Request.Locate(seen, "acme"), new Request.Routes(seen),
                 new Request.Feed(seen, null, null, 0, 0, 1, 0), new Request.Call(seen, "tenants", new byte[1]),
                 new Request.Append(seen, "acme", "s", Request.Append.ANY_VERSION, List.of(Event.json("f", "", "1"))),
-                Request.Call.receipt(seen, "acme", "s", 1, null))) {
+                attest(seen), Request.Call.receipt(seen, "acme", "s", 1, null))) {
             assertRefused(ask(other, request));
         }
         // Not even at its own node over HTTPS, where no certificate of the node's is tied to it.
         cluster.node(3).handle(read(seen), replies::add);
         assertRefused(replies.take());
+    }
+
+    @Test
+    void onlyANodeWhoseKeyIsInForceGetsAnAttestation() throws InterruptedException {
+        assertRefused(ask(open(1), attest("")));
+        assertInstanceOf(Reply.Failure.class, ask(open(3), attest(seen)));
+        SslContext asNode = cluster.node(3).keys().dialPeer();
+        NodeConnection held = open(1, asNode);
+        assertInstanceOf(Reply.Result.class, ask(held, attest("")));
+        // As a node of the first level's release asks.
+        assertInstanceOf(Reply.Result.class, ask(held, attest(seen)));
+        assertRefused(ask(held, read("")));
+        assertRefused(ask(held, read(seen)));
+
+        PublicKeys next = PublicKeys.decode(cluster.admin().call(3, "next-keys", new byte[0]));
+        cluster.order(new Change.IssueKey(
+                cluster.authority().issue(cluster.founded().genesis().cluster(), 3, 2, next, List.of())));
+        until("the retired key's connection is closed", () -> !held.isOpen());
+        assertInstanceOf(Reply.RoutesProof.class, ask(open(1, asNode), attest("")));
     }
 
     @Test
@@ -102,15 +122,12 @@ class PassTest implements NodeConnection.Listener {
         NodeConnection held = open(3);
         // A connection that has given an order is not moved to the new key, and so lasts longest.
         assertInstanceOf(Reply.Result.class, ask(held, new Request.Call(seen, "echo", new byte[0])));
-        Request attest = new Request.Call(seen, ProofCalls.ATTEST, new WireWriter().string("acme").number(0).toBytes());
-        assertInstanceOf(Reply.Result.class, ask(open(1), attest));
 
         PublicKeys next = PublicKeys.decode(cluster.admin().call(3, "next-keys", new byte[0]));
         cluster.order(new Change.IssueKey(
                 cluster.authority().issue(cluster.founded().genesis().cluster(), 3, 2, next, List.of())));
         until("the old key retires", () -> cluster.node(1).engine().directory().keyFloor(3) == KeyRank.of(0, 2));
         assertRefused(ask(open(3), read(seen)));
-        assertRefused(ask(open(1), attest));
         // The client may still be connected under the old key, and has to find that out.
         assertTrue(cluster.admin().receipt("acme", "s", 1).contains("acme"));
 
@@ -165,8 +182,16 @@ class PassTest implements NodeConnection.Listener {
         return new Request.Read(shown, "acme", "s", 0, 1, false, null);
     }
 
+    private static Request attest(String shown) {
+        return new Request.Call(shown, ProofCalls.ATTEST, new WireWriter().string("acme").number(0).toBytes());
+    }
+
     private NodeConnection open(int node) {
-        return NodeConnection.open(cluster.node(node).threads().network().next(), cluster.founded().admin().tls(),
+        return open(node, cluster.founded().admin().tls());
+    }
+
+    private NodeConnection open(int node, SslContext tls) {
+        return NodeConnection.open(cluster.node(node).threads().network().next(), tls,
                 cluster.founded().genesis().nodes().get(node - 1).client(), node, _ -> 0, 30_000, this).join();
     }
 

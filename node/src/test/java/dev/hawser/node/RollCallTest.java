@@ -8,8 +8,12 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.RollCall;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Key;
+import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Passes;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.topology.Topology;
@@ -17,12 +21,13 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -58,6 +63,11 @@ class RollCallTest {
         return new RollCall(Id128.random(RANDOM), nodes, operation, new byte[0]);
     }
 
+    private static RollCall.Signed signed(RollCall call, long ageMillis) {
+        return call.sign(id, Objects.requireNonNull(Key.parse(cluster.admin().key())),
+                System.currentTimeMillis() - ageMillis);
+    }
+
     private static Topology topology() {
         return cluster.node(1).engine().directory().topology();
     }
@@ -70,7 +80,7 @@ class RollCallTest {
     private static void awaitFullRoll() {
         Await.until("all answer one roll call", () -> {
             RollCall call = callFor(AdminClient.STATUS);
-            byte[] gathered = cluster.admin().call(1, RollCall.CALL, call.write(new WireWriter()).toBytes());
+            byte[] gathered = cluster.admin().call(1, RollCall.CALL, signed(call, 0).encode());
             return call.genuine(RollCall.answersIn(gathered), id, topology()).keySet().equals(ALL);
         });
     }
@@ -109,19 +119,36 @@ class RollCallTest {
     }
 
     @Test
-    void aMemberThatAsksWithoutAPassGetsNoAnswer() {
+    void aMemberGetsNoAnswerToAQuestionThatItMadeEditedOrKept() {
+        RollCall.Signed seen = signed(callFor(AdminClient.VERSION), 0);
+        RollCall.Signed old = signed(callFor(AdminClient.STATUS), 2 * RollCall.Signed.GOOD_FOR.toMillis());
+        RollCall edited = new RollCall(seen.call().nonce(), seen.call().nodes(), AdminClient.STATUS, new byte[0]);
         BlockingQueue<byte[]> answers = new LinkedBlockingQueue<>();
-        for (String key : List.of("", cluster.admin().key())) {
-            cluster.node(3).engine().rollCalls()
-                    .call(callFor(AdminClient.STATUS).write(new WireWriter().string(key)).toBytes(), answers::add);
+        for (RollCall.Signed question : List.of(old, signed(old.call(), -Duration.ofHours(1).toMillis()),
+                new RollCall.Signed(old.call(), seen.timeMillis(), old.keyName(), old.signature()),
+                new RollCall.Signed(edited, seen.timeMillis(), seen.keyName(), seen.signature()),
+                edited.sign(id, Passes.newKey(RANDOM), seen.timeMillis()))) {
+            cluster.node(3).engine().rollCalls().call(question.encode(), answers::add);
+            assertEquals(ErrorCode.BAD_REQUEST, assertThrows(HawserException.class,
+                    () -> cluster.admin().call(1, RollCall.CALL, question.encode())).code());
         }
+        cluster.node(3).engine().rollCalls().call(new byte[0], answers::add);
         awaitFullRoll();
         assertTrue(answers.isEmpty());
     }
 
     @Test
+    void aQuestionsSignatureIsNoPass() {
+        RollCall.Signed seen = signed(callFor(AdminClient.STATUS), 0);
+        HawserClient replay = cluster.admin()
+                .withKey(new Pass(1, cluster.node(1).keys().rank(), seen.keyName(), 0, seen.signature()).text());
+        assertEquals(ErrorCode.UNAUTHENTICATED,
+                assertThrows(HawserException.class, () -> replay.call(1, AdminClient.STATUS, new byte[0])).code());
+    }
+
+    @Test
     void noRollCallMayChangeAnything() {
-        byte[] order = callFor(AdminClient.ORDER).write(new WireWriter()).toBytes();
+        byte[] order = signed(callFor(AdminClient.ORDER), 0).encode();
         assertEquals(ErrorCode.BAD_REQUEST,
                 assertThrows(HawserException.class, () -> cluster.admin().call(1, RollCall.CALL, order)).code());
     }

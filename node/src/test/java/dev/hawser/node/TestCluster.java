@@ -8,11 +8,13 @@ import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.NodeReport;
+import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.protocol.ids.Id128;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -38,12 +40,30 @@ public final class TestCluster implements AutoCloseable {
     /** {@code settings} are added to each node's configuration. */
     public static TestCluster start(Path folder, int nodes, int shards, Map<String, String> settings)
             throws IOException {
+        return start(found(folder, nodes, shards, settings));
+    }
+
+    /** As a cluster is between the restarts of an upgrade and {@code cluster upgrade}. */
+    public static TestCluster startAtFirstLevel(Path folder, int nodes, int shards) throws IOException {
+        ClusterFounder.Founded founded = found(folder, nodes, shards, Map.of());
+        for (Bundle bundle : founded.bundles()) {
+            Files.deleteIfExists(bundle.firstOrder());
+        }
+        return start(founded);
+    }
+
+    private static ClusterFounder.Founded found(Path folder, int nodes, int shards, Map<String, String> settings)
+            throws IOException {
         Map<String, String> all = new HashMap<>(Map.of("memory", "32MiB"));
         all.putAll(settings);
-        TestCluster cluster = new TestCluster(ClusterFounder.found(folder, LoopbackPorts.specs(nodes), shards,
-                Genesis.DEFAULT_REPLICAS, Genesis.DEFAULT_SETS_PER_NODE, _ -> all));
+        return ClusterFounder.found(folder, LoopbackPorts.specs(nodes), shards, Genesis.DEFAULT_REPLICAS,
+                Genesis.DEFAULT_SETS_PER_NODE, _ -> all);
+    }
+
+    private static TestCluster start(ClusterFounder.Founded founded) throws IOException {
+        TestCluster cluster = new TestCluster(founded);
         try {
-            for (int id = 1; id <= nodes; id++) {
+            for (int id = 1; id <= founded.bundles().size(); id++) {
                 cluster.startNode(id);
             }
             cluster.awaitWritable();

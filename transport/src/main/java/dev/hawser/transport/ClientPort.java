@@ -80,7 +80,7 @@ public final class ClientPort {
         }
     }
 
-    private final Function<@Nullable Identity, Handler> handlers;
+    private final Function<Sockets.Secured, Handler> handlers;
     private final Pools pools;
     private final ConnectionBuffers buffers;
     private final Lobby lobby;
@@ -88,8 +88,8 @@ public final class ClientPort {
     private final Consumer<Refusal> refused;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
-    /** {@code handlers} gives a connection's handler, from the certificate that this end showed on it. */
-    public ClientPort(Function<@Nullable Identity, Handler> handlers, ConnectionBuffers buffers,
+    /** {@code handlers} gives a connection's handler, from the certificates that were shown on it. */
+    public ClientPort(Function<Sockets.Secured, Handler> handlers, ConnectionBuffers buffers,
             Consumer<Refusal> refused) {
         this.handlers = handlers;
         pools = buffers.pools();
@@ -102,7 +102,8 @@ public final class ClientPort {
     /** For a stand-in node that has no tenants: the port has pools of its own, and one payer for everything. */
     public ClientPort(Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> answers, long memoryBytes,
             Consumer<Refusal> refused) {
-        this(answers.andThen(OnePayer::new), new ConnectionBuffers(Pools.forMemory(memoryBytes), refused), refused);
+        this(secured -> new OnePayer(answers.apply(secured.local())),
+                new ConnectionBuffers(Pools.forMemory(memoryBytes), refused), refused);
     }
 
     /** Serves a connection. Call it on the connection's event loop. */
@@ -184,7 +185,7 @@ public final class ClientPort {
             versionAgreed = Protocol.CLIENT.isAgreedOn(channel);
             Identity shown = secured.local();
             shownRank = shown == null ? 0 : shown.rank();
-            handler = handlers.apply(shown);
+            handler = handlers.apply(secured);
             tab = buffers.open(channel);
             valve = LoopShare.join(channel, Acceptor.sourceOf(channel));
             channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, READ_BYTES));

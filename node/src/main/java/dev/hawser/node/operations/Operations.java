@@ -12,8 +12,10 @@ import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.pools.Footprint;
+import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import dev.hawser.transport.ClientPort;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,10 @@ public final class Operations {
     private static final int CALL_BYTES = 32 << 10;
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
     private static final Credential NOBODY = new Credential(0, 0, Access.REVOKED, Set.of(), "");
+    private static final Reply NO_SUCH_OPERATION = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "this node has no such operation");
+    private static final Reply NOT_CURRENT = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node is starting, is cut off, or has no shards");
 
     /** The credential is valid; what it may do is for the handler to check, unless it was registered for admins. */
     public interface Handler {
@@ -47,6 +54,7 @@ public final class Operations {
     private final Directory directory;
     private final Alarms alarms;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Handler> forNodes = new ConcurrentHashMap<>();
     private final Set<String> keyless = ConcurrentHashMap.newKeySet();
     private final BooleanSupplier directoryIsCurrent;
     private final NodeThreads threads;
@@ -80,12 +88,47 @@ public final class Operations {
                 new Request.Call("", operation, body));
     }
 
-    /** Runs a brief operation that came by way of a peer. Null unless the credential is in force. */
-    @Nullable
-    Reply callAs(Request.Call call) {
-        Credential credential = directory.authenticate(call.key());
-        Handler handler = handlers.get(call.operation());
-        return credential == null || handler == null ? null : run(handler, credential, call);
+    /** Runs a brief operation that came by way of a peer, for a credential that has signed it. */
+    Reply callAs(Credential credential, String operation, byte[] body) {
+        Handler handler = handlers.get(operation);
+        return handler == null ? NO_SUCH_OPERATION : run(handler, credential, new Request.Call("", operation, body));
+    }
+
+    /** For a call that a node makes in its own name, by its certificate. No credential reaches it, and it
+     * is refused while this node's directory is not current. */
+    public void registerForNodes(String name, Function<byte[], Reply> handler) {
+        forNodes.put(name, (_, call) -> directoryIsCurrent.getAsBoolean() ? handler.apply(call.body()) : NOT_CURRENT);
+    }
+
+    /** Serves the connection of a node whose key is in force: its own calls here, and the rest by {@code others}. */
+    public ClientPort.Handler servingNode(int node, ClientPort.Handler others) {
+        // Not the tenant that the call names, which is only that node's word.
+        Payer payer = Payer.credential("node " + node);
+        return new ClientPort.Handler() {
+            @Override
+            public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
+                Handler own = nodesHandlerOf(request);
+                if (own == null) {
+                    others.handle(request, reservation, reply);
+                } else {
+                    start(own, NOBODY, (Request.Call) request, reservation, reply);
+                }
+            }
+
+            @Override
+            public Payer requestPayer(Request request) {
+                return nodesHandlerOf(request) == null ? others.requestPayer(request) : payer;
+            }
+
+            @Override
+            public Payer connectionPayer(Request request) {
+                return others.connectionPayer(request);
+            }
+        };
+    }
+
+    private @Nullable Handler nodesHandlerOf(Request request) {
+        return request instanceof Request.Call call ? forNodes.get(call.operation()) : null;
     }
 
     /** For admins, and for credentials of these roles. */
@@ -104,7 +147,7 @@ public final class Operations {
     public Handler onceCurrent(Handler handler) {
         return (credential, call) -> {
             if (!directoryIsCurrent.getAsBoolean()) {
-                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting, is cut off, or has no shards");
+                return NOT_CURRENT;
             }
             // It may have caught up since the call was let in.
             return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);
@@ -153,8 +196,15 @@ public final class Operations {
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
                     : UNAUTHENTICATED);
         } else if (handler == null) {
-            reply.accept(Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation"));
-        } else if (!reservation.add(Resource.CALLS, 1)) {
+            reply.accept(NO_SUCH_OPERATION);
+        } else {
+            start(handler, credential, call, reservation, reply);
+        }
+    }
+
+    private void start(Handler handler, Credential credential, Request.Call call, Reservation reservation,
+            Consumer<Reply> reply) {
+        if (!reservation.add(Resource.CALLS, 1)) {
             reply.accept(reservation.refusal(Resource.CALLS));
         } else {
             Running running = new Running(reservation, threads.bulk(reservation.payer()));

@@ -73,14 +73,15 @@ public final class ProofOperations {
         this.gatherer = new EvidenceGatherer(directory);
     }
 
-    /** {@code client} reaches the other nodes, under each caller's own credential. */
+    /** {@code client} reaches the other nodes, with this node's certificate. */
     public static void register(Operations operations, Engine engine, HawserClient client) {
         ProofOperations proofs = new ProofOperations(engine, client);
         Map.<String, Operation>of(Request.Call.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
-                ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page,
+                ProofCalls.GROUNDS, proofs::grounds, ProofCalls.PAGE, proofs::page,
                 ProofCalls.END, proofs::end)
                 .forEach((name, operation) -> operations.registerBlocking(name,
                         operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
+        operations.registerForNodes(ProofCalls.ATTEST, proofs::attest);
     }
 
     private Reply authorised(Credential credential, Request.Call call, Operation operation) throws Exception {
@@ -162,10 +163,16 @@ public final class ProofOperations {
         return gatherer.gather(caller, tenant, bodies(tenant, in)).write(new WireWriter()).toBytes();
     }
 
-    private byte[] attest(ProofCalls caller, Tenant tenant, WireReader in) {
+    /** It tells the node that asks nothing that its own copy of the directory does not. */
+    private Reply attest(byte[] body) {
+        WireReader in = new WireReader(body);
+        Tenant tenant = directory.tenant(in.string());
+        if (tenant == null) {
+            return Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that tenant");
+        }
         WireWriter out = new WireWriter();
         engine.signer().seal(gatherer.attestation(tenant, bodies(tenant, in)).digest(directory.cluster())).write(out);
-        return out.toBytes();
+        return new Reply.Result(out.toBytes());
     }
 
     private byte[] page(ProofCalls caller, Tenant tenant, WireReader in) {

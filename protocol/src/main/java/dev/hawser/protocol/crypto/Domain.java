@@ -43,6 +43,7 @@ public enum Domain {
     ARCHIVED("hw2.archived"),
     NAMED_ORDER("hw2.named-order"),
     ROLL_CALL("hw2.roll-call"),
+    ROLL_QUESTION("hw2.roll-question"),
     TENANT_ID("hw2.tenant-id"),
     WARRANT("hw2.warrant"),
     CHECKED("hw1.checked");
