@@ -138,7 +138,8 @@ final class NodeChannel implements NodeConnection.Listener {
     boolean usable() {
         if (trouble != null && connection != null) {
             heard(connection);
-        } else if (trouble != null && io.nanos() - redialAt >= 0) {
+        } else if (trouble != null && dialling == null && io.nanos() - redialAt >= 0
+                && (!everFailed || lastAnswer.mayRedial(failedAt, REDIAL_NANOS, io.nanos()))) {
             dial();
         }
         return trouble == null;
@@ -342,6 +343,7 @@ final class NodeChannel implements NodeConnection.Listener {
         node = opened.node().node();
         trouble = null;
         quietMillis = 0;
+        lastAnswer.note(io.nanos());
         redialAt = io.nanos() + REDIAL_NANOS;
         List<PendingCall> calls = takeAwaiting();
         calls.stream().filter(call -> !call.done).forEach(this::send);
