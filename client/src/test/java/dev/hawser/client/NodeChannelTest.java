@@ -7,12 +7,14 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A connection that has been sent one request, and stays quiet. */
@@ -75,6 +77,23 @@ class NodeChannelTest {
         assertFalse(lastAnswer.wasFoundSilent());
         assertEquals(List.of(800L), pingedAt);
         assertEquals(List.of(1050L), overdueAt);
+    }
+
+    @Test
+    void threadsTakeTurnsToDialADeadNodeUntilItAnswersOne() {
+        List<Long> dialledAt = new ArrayList<>();
+        Quiet quiet = new Quiet();
+        List<NodeChannel> threads = Stream.generate(() -> new NodeChannel(1, "", any -> {
+            dialledAt.add(millis);
+            return millis < 200
+                    ? CompletableFuture.failedFuture(new ConnectException("refused"))
+                    : CompletableFuture.completedFuture(quiet);
+        }, new Passes(), lastAnswer, quiet, quiet)).limit(3).toList();
+        threads.forEach(NodeChannel::dial);
+        for (millis = TICK_MILLIS; millis <= 300; millis += TICK_MILLIS) {
+            threads.forEach(NodeChannel::usable);
+        }
+        assertEquals(List.of(0L, 0L, 0L, 50L, 100L, 150L, 200L, 200L, 200L), dialledAt);
     }
 
     private final class Quiet implements Io, Io.Connection, NodeChannel.Observer {
@@ -148,7 +167,7 @@ class NodeChannelTest {
 
         @Override
         public void execute(Runnable task) {
-            throw new UnsupportedOperationException();
+            task.run();
         }
 
         @Override
