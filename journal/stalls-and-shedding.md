@@ -76,6 +76,23 @@ Ten seconds of overload, on top of a steady load from another client. Served cou
 The late refusals that remain are probably the node's own, made after a wait in its sockets. What is let in during the first two seconds still waits 3 to 9 s. The four elections above came in a skewed run on Large, outside
 its two steps of 120,000. Under skew the heaviest tenants waited out their deadlines behind their own windows, so those are lifted while many tenants wait: the run before had 856 and 972 unknown outcomes.
 
+### What that broke
+
+Counting every append gave up two things that `AppendBacklogTest` had held, and the test had been loosened to fit. A model-made review of the tests found that. Both assertions are back.
+
+- Appends that a node held back for one tenant filled the line for all. Now a tenant counts against light ones only up to an eighth of the limit. Heavy ones still see the whole line, so together they get no more.
+- With thousands of equal tenants nearly all have none waiting, so they kept the longer line full, and the rest were refused after the overload had ended. That line is now open only while a third of the appends are from tenants that wait.
+
+These are from the test's model, not from nodes: 5,000 appends a second, offered twice over, and the mean of ten seeds. "Light" is a tenant's only append.
+
+| | Before | The longer line closes once it is mostly of different tenants | **Chosen** |
+|---|---|---|---|
+| Capacity used beside 5,000 held appends | 7 to 11% | 100% | 100% |
+| 5,000 equal tenants: refusals after the end; light ones refused | 70; 30% | 0; 50% | 0; 50% |
+| Zipf: the same | 53; 0% | 0.1; 36% | 53; 0% |
+
+Under Zipf we kept the light tenants' place. The price is those 53 refusals, of tenants that have appends waiting, while the line falls to 200 ms.
+
 ## One tenant at each limit
 
 `bench/press/run` on 32 cores, once, 4 s for each of 35 scenarios: **no crash and no failed call, but the neighbour met the latency limit in only 12,** one of them idle. In the rest its p99 was 25 to 158 ms.

@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
@@ -67,10 +68,8 @@ class AppendBacklogTest {
         assertTrue(served > 10_000 * 5 * 0.99, "served " + served);
         assertTrue(sent.size() <= 300 * 5, sent.size() + " wait");
         assertTrue(longestWait < 3000 * MILLI, "waited " + longestWait);
-        // Until the line is back to 200 ms, it is open only to tenants that have nothing in it.
-        run(200, 2, 5);
         int before = refused;
-        run(1300, 2, 5);
+        run(1500, 2, 5);
         assertEquals(2, sent.size());
         run(1, 5000, 5);
         assertEquals(before, refused);
@@ -78,6 +77,49 @@ class AppendBacklogTest {
 
     @Test
     void appendsThatTheNodeHoldsBackDoNotCloseTheConnectionToOthers() {
+        run(8000, 10, 5);
+        for (int held = 0; held < 5000; held++) {
+            backlog.add("held");
+        }
+        int before = served;
+        longestWait = 0;
+        run(3000, 10, 5);
+        assertTrue(served - before > 3000 * 5 * 0.95, "served " + (served - before));
+        assertTrue(longestWait <= 300 * MILLI, "waited " + longestWait);
+        assertFalse(backlog.admits("held", now));
+    }
+
+    @Test
+    void aFewHeavyTenantsShareOneShortLine() {
+        tenants = () -> "t" + random.nextInt(4);
+        run(10_000, 10, 5);
+        assertTrue(served > 10_000 * 5 * 0.99, "served " + served);
+        assertTrue(sent.size() <= 200 * 5, sent.size() + " wait");
+    }
+
+    @Test
+    void manyLightTenantsAreServedWhileHeavyOnesAreRefused() {
+        tenants = () -> "t" + random.nextInt(20);
+        run(8000, 10, 5);
+        for (int i = 0; i < 9000; i += 3) {
+            run(1, 7, 5);
+            assertTrue(offer("light" + i) && offer("light" + (i + 1)) && offer("light" + (i + 2)));
+            assertTrue(sent.size() <= 300 * 5, sent.size() + " wait");
+        }
+    }
+
+    @Test
+    void theLightestTenantsAreServedUnderZipfsLaw() {
+        tenants = () -> "t" + (int) Math.pow(40_000, random.nextDouble());
+        run(8000, 10, 5);
+        for (int i = 0; i < 300; i++) {
+            run(10, 10, 5);
+            assertTrue(offer("light" + i));
+        }
+    }
+
+    @Test
+    void aFlooderThatTheNodeHoldsBackIsRefusedAlone() {
         int held = 0;
         for (int i = 0; i < 10_000; i++) {
             for (int n = 0; n < 10 && backlog.admits("flooder", now); n++) {
