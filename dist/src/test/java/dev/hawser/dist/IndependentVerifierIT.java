@@ -22,6 +22,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Holds docs/reference/formats.md to the product: the JavaScript verifier, written from it, judges proofs. */
 class IndependentVerifierIT {
@@ -124,12 +126,13 @@ class IndependentVerifierIT {
         assertAllRefused(1, verify(stored + "/ca.pem", "--challenge x " + stored + "/globex.export"));
     }
 
-    @Test
-    void theSecondReleasesProofsVerify() throws Exception {
-        String stored = "'" + Path.of("../compat/format-2").toRealPath() + "'";
+    @ParameterizedTest
+    @CsvSource({"format-2, ca.pem", "format-3, founding-ca.pem"})
+    void laterReleasesProofsVerify(String folder, String root) throws Exception {
+        String stored = "'" + Path.of("../compat", folder).toRealPath() + "'";
         assertEquals(5,
-                verify(stored + "/ca.pem", stored + "/*.receipt " + stored + "/globex.export").ok().out().lines()
-                        .filter(line -> line.contains("compat/format-2")).count());
+                verify(stored + "/" + root, stored + "/*.receipt " + stored + "/globex.export").ok().out().lines()
+                        .filter(line -> line.contains("compat/" + folder)).count());
     }
 
     @Test

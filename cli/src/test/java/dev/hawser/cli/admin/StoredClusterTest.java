@@ -74,10 +74,29 @@ abstract class StoredClusterTest {
         turn.close();
     }
 
+    void start() throws Exception {
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+    }
+
+    /** What every stored proof verifies against. */
+    Path root() {
+        return folder.resolve("ca.pem");
+    }
+
+    /** Events that were appended last, to push the others out of the nodes' logs. */
+    int fillers() {
+        return 0;
+    }
+
+    void assertFolderVerifies(int node, int addedEvents) throws IOException {
+        assertEquals(2111 + addedEvents, verify("--data " + data(node)).path("events").asInt());
+    }
+
     @Test
     void itsFoldersAndProofsVerify() throws IOException {
         for (int node : NODES) {
-            assertEquals(2111, verify("--data " + data(node)).path("events").asInt());
+            assertFolderVerifies(node, 0);
         }
         for (String id : STAGES) {
             assertEquals(STAGES.indexOf(id) + 1,
@@ -88,8 +107,7 @@ abstract class StoredClusterTest {
 
     @Test
     void itServesItsTokensAndGoesOn() throws Exception {
-        cluster.start(NODES);
-        cluster.awaitAtRest();
+        start();
 
         for (Append stored : appends()) {
             String stream = stored.tenant + " " + stored.stream;
@@ -107,7 +125,8 @@ abstract class StoredClusterTest {
         assertCursorsResume();
         assertEquals(3, cluster.ok("read acme --position reader").out().lines().count());
         assertEquals(3, cluster.ok("read globex --position reader").out().lines().count());
-        assertEquals(2106, cluster.ok("read --all-tenants globex --position archiver").out().lines().count());
+        assertEquals(2106 + fillers(),
+                cluster.ok("read --all-tenants globex --position archiver").out().lines().count());
         assertEquals(4, cluster.run(cluster.dir.resolve("globex-reader.profile"), new byte[0], "read globex").out()
                 .lines().count());
         assertEquals(1, append(cluster.dir.resolve("revoked.profile"), "{}", "acme account-7").exit());
@@ -129,8 +148,7 @@ abstract class StoredClusterTest {
 
     @Test
     void itsEntriesMoveAndAreProvedBesideNewOnes() throws Exception {
-        cluster.start(NODES);
-        cluster.awaitAtRest();
+        start();
         Path acme = cluster.dir.resolve("acme.profile");
         String metadata = "{\"by\":\"Łucja\"}";
         Append old = appends().stream().filter(each -> each.tenant.equals("acme")).findFirst().orElseThrow();
@@ -154,13 +172,13 @@ abstract class StoredClusterTest {
             assertEquals(version, verify(file.toString() + version).path("version").asInt());
             assertTrue(
                     Files.readString(Path.of(file.toString() + version))
-                            .contains("hawser-receipt-" + (version == 4 ? format : 2)));
+                            .contains("hawser-receipt-" + (version == 4 && format == 1 ? 1 : 2)));
         }
         cluster.ok("export acme --out " + file);
         assertTrue(cluster.ok("verify --events " + file).out().contains("\"metadata\":" + metadata));
         cluster.stop(2, 3, 5);
         for (int node : new int[]{2, 5}) {
-            assertEquals(2112, verify("--data " + data(node)).path("events").asInt());
+            assertFolderVerifies(node, 1);
         }
     }
 
@@ -191,7 +209,7 @@ abstract class StoredClusterTest {
     }
 
     JsonNode verify(String subject) throws IOException {
-        return cluster.ok("verify --json --trust " + folder.resolve("ca.pem") + " " + subject).json();
+        return cluster.ok("verify --json --trust " + root() + " " + subject).json();
     }
 
     /** They were stored in three appends of 700. */
