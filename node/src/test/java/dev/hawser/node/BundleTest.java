@@ -64,6 +64,13 @@ class BundleTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"3s, 3", "15s, 15", "2m, 15"})
+    void noFailureTimeoutLetsANodeThatIsCutOffOutlastARevocation(String given, long seconds) throws IOException {
+        Files.writeString(bundle.config(), Files.readString(bundle.config()) + "failure-timeout = " + given);
+        assertEquals(seconds, NodeConfig.load(bundle.config()).failureTimeout().toSeconds());
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             memmory = 1GiB       | unknown setting "memmory"
             memory = 12          | bad memory: "12" is not a size

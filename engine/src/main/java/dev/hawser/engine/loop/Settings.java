@@ -25,6 +25,8 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
     public static final long CUT_OFF_MILLIS = StaleMajorities.CUT_OFF_MILLIS;
+    /** A heartbeat that is a failure timeout old still counts, so a longer one would outlast the cut-off. */
+    public static final long MOST_FAILURE_MILLIS = CUT_OFF_MILLIS / 2;
     /** About a second of one core's work. A longer queue only delays refusals, and loads the collector. */
     private static final long SMALL_QUEUE_BYTES = 4 << 20;
 

@@ -67,7 +67,7 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.path("pid-file", "node.pid"),
                 settings.optional("seeds", SettingsFile::addresses, List.of()),
                 settings.optional("memory", NodeConfig::memory, memory),
-                settings.optional("failure-timeout", value -> duration(value, 50),
+                settings.optional("failure-timeout", NodeConfig::failureTimeout,
                         Duration.ofMillis(Settings.DEFAULT_FAILURE_MILLIS)),
                 settings.optional("repair-grace", value -> duration(value, 1000),
                         Duration.ofMillis(Settings.DEFAULT_REPAIR_GRACE_MILLIS)),
@@ -107,6 +107,11 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     private static long retention(String value) {
         long bytes = quantity(value, BYTES, "a size such as 256MiB or 2TiB");
         return require(bytes > 0, bytes, "it must be at least 1MiB");
+    }
+
+    /** A longer one is cut and not refused, since earlier releases took it. */
+    private static Duration failureTimeout(String value) {
+        return Duration.ofMillis(Math.min(duration(value, 50).toMillis(), Settings.MOST_FAILURE_MILLIS));
     }
 
     private static Duration duration(String value, long leastMillis) {
