@@ -8,8 +8,11 @@ import dev.hawser.api.Event;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -45,6 +48,27 @@ class ProceduresTest {
             cluster.ok("node drain 4");
             cluster.ok("node remove 4");
             cluster.awaitSaying("is healthy");
+        }
+    }
+
+    @Test
+    void theLogTellsOfStartsElectionsMovesAndKeys() throws Exception {
+        PrintStream usual = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try (var cluster = new OperatedCluster(dir, 3, 6, Map.of())) {
+            cluster.ok("keys rotate --node 2");
+            cluster.stop(1);
+            cluster.await("an election is logged",
+                    () -> log.toString(StandardCharsets.UTF_8).contains("node 1 is down"));
+            cluster.start(1);
+            cluster.ok("node drain 3");
+            for (String line : List.of("node 1: starting at level 2", "MiB of disk free", "node 2: now using key 2",
+                    "began an election", "moving out", "node 3: holds 0 replicas")) {
+                cluster.await(line, () -> log.toString(StandardCharsets.UTF_8).contains(line));
+            }
+        } finally {
+            System.setErr(usual);
         }
     }
 

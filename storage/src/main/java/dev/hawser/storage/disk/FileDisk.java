@@ -58,13 +58,17 @@ public final class FileDisk implements Disk {
             Syncs.syncParents(path);
         }
         FileStore volume = Files.getFileStore(path);
-        if (volume.getTotalSpace() == 0) {
-            throw new IOException(
-                    "the data folder " + path + " is on " + volume.type() + ", which does not report its free"
-                            + " space and so is not supported; use a disk's file system, or tmpfs for a trial");
-        }
+        requireSize(path, volume.type(), volume.getTotalSpace());
         Thread.ofPlatform().daemon().name("hawser-linker").start(Libc::link);
         return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
+    }
+
+    /** A file system with no size, such as ramfs, would always seem full. */
+    static void requireSize(Path folder, String type, long totalBytes) throws IOException {
+        if (totalBytes == 0) {
+            throw new IOException("the data folder " + folder + " is on " + type + ", which does not report its free"
+                    + " space and so is not supported; use a disk's file system, or tmpfs for a trial");
+        }
     }
 
     /** Opens a stopped node's folder without creating anything in it. */
