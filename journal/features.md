@@ -108,3 +108,24 @@ The command's time goes to its start, its compilers and checking each event's JS
 
 We first took a tenant's feed over HTTP, at 85 to 160 MB/s, for the worst gap, and suspected the node's read-ahead. A Python caller then read the same
 data at 461 and 481. The benchmark keeps every page, and one of 2 MB is humongous to G1, so it now runs with larger regions.
+
+## Moving a node, the operator's certificate and the monitor's key
+
+These need restarts, so `bench features` leaves them out, and a shell script timed them at `f5ac3f56`. All nodes and callers shared four cores of **a machine that
+others loaded** (load average 40 to 58 on 32 cores), so the figures show only that nothing is out of proportion. HTTP is a new `curl` and connection each time.
+Cells are medians in ms, of 7 commands, 15 pages, 31 to 60 requests, or else three runs.
+
+| | Through | 5 nodes, 64 shards | 8 nodes, 4,096 shards |
+|---|---|---|---|
+| `node address`, after the node has started at new ports | The command, of which 5 s is the wait for leases | 6,336 to 6,399 | 10,557 to 11,680 |
+| Until `GET /v1/nodes` has the new address | HTTP | 2,065 to 2,334 | 4,222 to 4,776 |
+| The slowest append through those three moves; none of 1,489 and 1,811 failed | Java | 71 | 960 |
+| A handshake with Hawser's certificate; the operator's of P-256; of RSA 2,048 | HTTP | 7.6; 6.8; 7.5 | 7.9; 8.1; 8.8 |
+| A small append with each | HTTP | 20; 17; 18 | 24; 24; 19 |
+| One of 750 KB, in that order on a node that was still warming | HTTP | 76; 68; 38 | 36; 37; 37 |
+| Until a renewed certificate is shown | HTTP | 1,266 to 1,914 | 1,231 to 1,675 |
+| `status` with a monitor's key; an admin's | The command | 798; 815 | 1,437; 1,368 |
+| The status page, with a monitor's key | HTTP | 49 | 354 |
+| One node's report, with that key | Java | 5.1 | 13 |
+
+Only the command can move a node, and only HTTPS shows the operator's certificate.

@@ -51,5 +51,18 @@ The simulator's trace of seed 7, 9,582 lines, was identical after the moves, and
 ## Duplicates
 
 The quotas, the limit on bad signatures and the handshake budget were three spellings of one algorithm, and now share
-`TokenBucket`. The rigs keep three HTTP clients: the load needs Netty's speed, torture needs the JDK's client that callers
-use, and the feature timings use the blocking `HttpsURLConnection`.
+`TokenBucket`.
+
+The rigs share the form of their HTTP requests (`HttpForms`), and keep three ways of sending them. A later review tried to drop one.
+
+| Merge | Why not |
+|---|---|
+| The feature timings on the JDK's `HttpClient`, which torture uses | They would measure that client. A scan of 100 MB gave 77, 89 and 92 MB/s, in turn with 95, 102 and 174 through `HttpsURLConnection`: one node and the caller on four cores of a shared machine. |
+| Torture on `HttpsURLConnection` | It can repeat a request unasked, which would hide a wrong first answer, and its pooled connections cannot be closed when the trust files change. Not tried. |
+| Either on the load's Netty pool | Torture would lose a client that shares no code with the server, and the timings their event streams. Not tried. |
+
+The Java in `bench/` is a module only so that it is linted. The peers' drivers need Kafka's and BookKeeper's jars, which a user's first build should not
+fetch, so only CI lints those, with `-P peers`.
+
+A scan of the compiled classes for members that nothing calls found three methods and a field, after some 130,000 lines. A search for runs of six
+repeated lines found six pairs that were the same to the letter: four in tests, and two lists of a command's options.

@@ -43,3 +43,16 @@ nothing was killed. The nodes' own peaks were 292 to 303 MiB. The thief's profil
 | Both builds have one version, so `status` did not show who was upgraded. | | It names the nodes that know only a lower level. |
 | `keys recover` showed a monitor and a provisioner as "for all tenants", with no labels. | | It shows each credential's access and label. |
 | The steps to add a node left out its settings and the archive's credentials. | | They have both. |
+
+## Before release 0.2.0
+
+One run of each, on a shared machine.
+
+| Tried | Result |
+|---|---|
+| Five nodes that 0.1.0 had filled with 31,893 events, rotated and moved, upgraded by the manual | Every event read back alike, and a token, a cursor, a position, a receipt and an export held. The steps lacked `cluster upgrade`, and now have it. |
+| The same from `48d06e0`, rolling | The same |
+| Both releases' examples, unchanged, on Java 17 with the new client | They compiled and printed what their READMEs show. |
+| Both commands of the README at `7212fd06`, in a new clone with an empty Maven cache, on two cores | The demo took 86 s with its build, and the tests 42 minutes. None of 1,894 failed; 13 were skipped, and named the missing program. |
+| 148 variants of an inventory, a `node.conf`, a profile and an import, as people and other programs save them | One was misread: a data folder's name with a no-break space made a new, empty folder. It is now refused. |
+| Rereading every caveat and setting | A `failure-timeout` over about 20 s let a node that was cut off honour a key after `credential revoke` had returned. The manual warned of it. Refusing the value would stop a node whose settings an earlier release took, so it counts as 15 s. |
