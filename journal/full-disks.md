@@ -28,7 +28,8 @@ To delete a segment, a node writes a base's heads, a `BASE` record behind all th
 | Compaction always began at the first segment, of which the directory's records can leave more than there is room for. | After a failure for lack of room it goes on with the next. |
 
 The price is 2 to 16 MiB more of each disk. It must hold a base and any new heads for each shard that shares the first segment to go, so a node with thousands of
-shards or millions of streams may still need an operator. That was not tried.
+shards or millions of streams may still need an operator. That was not tried. So does a shard whose majority can write nothing before its entries are archived, since
+the certificate must commit, and one that has a member down besides one that is full and one that has restarted.
 
 ## On real file systems
 

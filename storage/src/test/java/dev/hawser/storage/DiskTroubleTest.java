@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.catalog.Manifest;
+import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -139,6 +141,26 @@ class DiskTroubleTest {
             node.store.save(0, Batches.hardState(0, term, 1));
             assertTrue(isDurable(node.store.flush()), "the vote of term " + term);
         }
+    }
+
+    @Test
+    void whatTheLastReserveHasGivenUpIsNotForOtherWrites() throws IOException {
+        appendAndCommit(0);
+        int whole = node.disk.contents("last-reserve").length;
+        node.disk.setCapacity(node.disk.usedBytes());
+        for (int second = 0; second < 30; second++) {
+            assertThrows(Disk.FullException.class,
+                    () -> node.store.trims().keep(0, new ObjectId(1, 1), new byte[4 * whole]));
+            node.tick(1);
+        }
+        assertEquals(0, node.disk.contents("last-reserve").length);
+        assertTrue(node.store.spareBytes() < whole, node.store.spareBytes() + " spare");
+
+        int term = 2;
+        do {
+            node.store.save(0, Batches.hardState(0, term++, 1));
+        } while (isDurable(node.store.flush()));
+        node.store.trims().keep(0, new ObjectId(1, 1), new byte[whole * 3 / 4]);
     }
 
     @Test

@@ -107,7 +107,7 @@ public final class DiskState {
         roomWanted = false;
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
-        spareBytes = free + ballast.heldBytes() - ballast.wholeBytes() / 2;
+        spareBytes = free - lastBallast.releasedBytes() + ballast.heldBytes() - ballast.wholeBytes() / 2;
         long toRefill = ballast.missingBytes() + lastBallast.missingBytes();
         setShortOfSpace(free < reserveBytes + (shortOfSpace ? Math.max(reserveBytes, toRefill) : 0));
         if (!shortOfSpace) {
