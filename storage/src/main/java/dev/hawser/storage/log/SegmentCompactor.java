@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Writes consecutive segments again as one, with only the records that it is given. They keep their addresses and their order. */
 public final class SegmentCompactor {
+    private static final int BURST_BYTES = 256 << 10;
+
     private final LogFiles files;
     private final List<Segment> olds;
     private final Segment old;
@@ -17,6 +19,7 @@ public final class SegmentCompactor {
     private final Disk.Output output;
     private final OutputBuffer records;
     private ByteBuffer table = ByteBuffer.allocate(64 * CompactedTable.ROW_BYTES);
+    private long syncedBytes;
 
     public SegmentCompactor(LogFiles files, List<Segment> olds) throws IOException {
         this.files = files;
@@ -40,9 +43,12 @@ public final class SegmentCompactor {
         return records.position();
     }
 
-    /** Syncing as it goes keeps a burst of dirty pages from delaying the log's own syncs. */
-    public void sync() throws IOException {
-        output.sync();
+    /** Syncing as it goes keeps a burst of dirty pages from delaying the log's own syncs. Each sync delays them too. */
+    public void syncBurst() throws IOException {
+        if (bytes() - syncedBytes >= BURST_BYTES) {
+            output.sync();
+            syncedBytes = bytes();
+        }
     }
 
     /** Puts the new file in the old one's place. */

@@ -267,7 +267,7 @@ public final class Compactor {
                 more = reader.advance(sealed) || readOn();
             }
             if (more) {
-                segmentCompactor.sync();
+                segmentCompactor.syncBurst();
             } else if (holes.isEmpty() || holesAreFilled()) {
                 // Its block may go on in the next segment.
                 keepSeal();
