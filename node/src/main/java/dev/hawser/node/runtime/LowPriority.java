@@ -11,22 +11,33 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 
-/**
- * Makes the optimising compiler give way to the node. On a full core the scheduler gives both the same share, so code that
- * runs for the first time, as in a fault, halves the node's speed when it can least afford that. The JVM's own flag for
- * this warns unless it runs as root, and also slows the quick compiler, which a cold node needs.
- */
-final class CompilerPriority {
+/** Makes threads give way to the node. On a full core the scheduler would give each of them as much as the node itself. */
+final class LowPriority {
     private static final String THREAD_NAME = "C2 Compiler";
     /** About a tenth of an ordinary thread's share. */
     private static final int NICE = 10;
     private static final int PRIO_PROCESS = 0;
+    private static final int THIS_THREAD = 0;
 
-    private CompilerPriority() {}
+    private LowPriority() {}
 
-    /** Returns the folders of the threads that now give way. There are none where the system hides them or refuses. */
-    static List<Path> lower() {
+    /** Its threads give way, where the system allows. Java's own priorities do nothing on Linux. */
+    static ThreadFactory of(ThreadFactory threads) {
+        return work -> threads.newThread(() -> {
+            setNice(THIS_THREAD);
+            work.run();
+        });
+    }
+
+    /**
+     * Code that runs for the first time, as in a fault, would halve the node's speed when it can least afford that. The
+     * JVM's own flag for this warns unless it runs as root, and also slows the quick compiler, which a cold node needs.
+     *
+     * @return the folders of the threads that now give way; none where the system hides them or refuses
+     */
+    static List<Path> lowerOptimisingCompiler() {
         List<Path> lowered = new ArrayList<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {

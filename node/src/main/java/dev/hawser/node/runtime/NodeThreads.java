@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ public final class NodeThreads implements AutoCloseable {
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
-        archiveWork = pool("hawser-archive", Math.min(2 * nodes, 16));
+        archiveWork = pool(LowPriority.of(new DefaultThreadFactory("hawser-archive", true)), Math.min(2 * nodes, 16));
         network = Sockets.loops("hawser-net", networkThreads);
         links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
@@ -67,7 +68,7 @@ public final class NodeThreads implements AutoCloseable {
     /** For a node that has the process to itself. */
     public static NodeThreads forOneNode(int networkThreads, Duration failureTimeout) {
         int cores = Runtime.getRuntime().availableProcessors();
-        List<Path> compilers = cores < ROOMY_CORES ? CompilerPriority.lower() : List.of();
+        List<Path> compilers = cores < ROOMY_CORES ? LowPriority.lowerOptimisingCompiler() : List.of();
         return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1, failureTimeout, compilers);
     }
 
@@ -147,9 +148,13 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     private static ExecutorService pool(String name, int threads) {
+        return pool(new DefaultThreadFactory(name, true), threads);
+    }
+
+    private static ExecutorService pool(ThreadFactory factory, int threads) {
         // The queue is bounded by its callers: every task belongs to an admitted request or a windowed copy.
         ThreadPoolExecutor pool = new ThreadPoolExecutor(threads, threads, IDLE_SECONDS, TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(), new DefaultThreadFactory(name, true),
+                new LinkedBlockingQueue<>(), factory,
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         return pool;
