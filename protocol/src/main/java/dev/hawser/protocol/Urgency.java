@@ -11,5 +11,12 @@ public enum Urgency {
     /** Copying a shard that has all its copies. */
     MOVE,
     /** Giving space back, and scrubbing. */
-    UPKEEP
+    UPKEEP,
+    /** Archiving that has fallen behind. It is as urgent as {@link #INDEX}, and last only so that no ordinal changed. */
+    ARCHIVE;
+
+    /** Whether all that is stored adds to it, so that it would only grow if it gave way to callers. */
+    public boolean mustKeepPace() {
+        return this == BLOCKING || this == INDEX || this == ARCHIVE;
+    }
 }

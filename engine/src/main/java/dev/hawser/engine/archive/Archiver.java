@@ -240,7 +240,8 @@ public final class Archiver {
 
     private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
         Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
-        lane.run(trimming.isPressed(shard) ? Urgency.INDEX : usual, job, result -> {
+        boolean behind = waitingBytes(shard, backlog) >= 2 * volumeBytes();
+        lane.run(behind || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual, job, result -> {
             if (result == null) {
                 backlog.retryAt = loop.now() + RETRY_NANOS;
             } else if (backlog.equals(led.get(shard.id)) && leads(shard)) {

@@ -19,6 +19,7 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ final class Cosigner {
         while (store != null && lane.isIdle() && !asked.isEmpty()) {
             ArchiveStatement statement = asked.pollFirstEntry().getValue();
             if (!statement.equals(checked.get(statement.shard())) && isNext(statement)) {
-                lane.run(isOverdue.test(statement.shard()) ? Urgency.INDEX : Urgency.REDUNDANCY,
+                lane.run(isBehind(statement) ? Urgency.ARCHIVE : Urgency.REDUNDANCY,
                         new Check(new ShardObjects(store, loop.cluster(), statement.shard()), statement), base -> {
                             if (base != null) {
                                 checked.put(statement.shard(), statement);
@@ -86,6 +87,13 @@ final class Cosigner {
                         });
             }
         }
+    }
+
+    /** Whether a disk waits for this volume, or as many entries as it has already wait for the next. */
+    private boolean isBehind(ArchiveStatement statement) {
+        HostedShard shard = Objects.requireNonNull(shards.get(statement.shard()));
+        long end = statement.end().index();
+        return isOverdue.test(shard.id) || shard.committed() - end >= end - Trimming.certified(shard);
     }
 
     private void seal(ArchiveStatement statement) {

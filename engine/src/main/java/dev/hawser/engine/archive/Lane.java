@@ -17,14 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final double LEAST_SHARE = 0.1;
     private static final int SLICES_A_SPARE_CORE = 10;
+    /** A busy loop starts one only every 20 ms or so. The archive's threads give way to it, so they can be long. */
+    private static final int SLICES_WHEN_BEHIND = 5;
 
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
     /** For the job that is running. */
     final Volume volume = new Volume();
     private boolean busy;
-    /** For the running step: its share of a core, and its thread's CPU time when it last rested. */
+    /** For the running step: its share of a core, its length, and its thread's CPU time when it last rested. */
     private double share;
+    private double sliceNanos;
     private long restedAt;
 
     /** {@code onFailure} hears of the store's failures, and of damage in the local log. */
@@ -42,18 +45,21 @@ final class Lane {
         busy = true;
         loop.budget.await(urgency, () -> {
             share = Math.max(LEAST_SHARE, loop.budget.spareCores());
+            long deposit = Budget.SLICE_NANOS * (urgency == Urgency.ARCHIVE ? SLICES_WHEN_BEHIND : 1);
+            sliceNanos = Math.max((double) deposit, Budget.SLICE_NANOS * SLICES_A_SPARE_CORE * share);
             loop.platform.offloadArchive(() -> {
                 long began = loop.platform.cpuNanos();
                 restedAt = began;
                 Runnable next = attempt(urgency, step, then);
                 long nanos = loop.platform.cpuNanos() - began;
                 loop.post(() -> {
-                    loop.budget.charge(urgency, nanos);
+                    loop.budget.charge(urgency, nanos - deposit);
                     busy = false;
                     next.run();
                 });
             });
-            return 0;
+            // The budget saves little, so a slice that paid only afterwards would lose all the time that it waited.
+            return deposit;
         });
     }
 
@@ -73,7 +79,7 @@ final class Lane {
             T result = step.get();
             long used = loop.platform.cpuNanos() - began;
             // A clock that stands still, as the simulator's does, could never end the slice.
-            if (result != null || used == 0 || used >= Budget.SLICE_NANOS * Math.max(1, SLICES_A_SPARE_CORE * share)) {
+            if (result != null || used == 0 || used >= sliceNanos) {
                 return result;
             }
         }

@@ -80,6 +80,7 @@ public final class Budget {
             case REDUNDANCY -> 0.12;
             case MOVE -> 0.08;
             case UPKEEP -> 0.01;
+            case ARCHIVE -> 0.15;
         };
     }
 
@@ -109,7 +110,7 @@ public final class Budget {
         boolean yielding = yieldUntil - now > 0;
         spare.share = yielding ? 0 : PART_OF_IDLE * idle * cores;
         for (Queue queue : queues) {
-            boolean yields = yielding && queue.urgency.compareTo(Urgency.INDEX) > 0;
+            boolean yields = yielding && !queue.urgency.mustKeepPace();
             queue.own.share = leastShare(queue.urgency) * cores * (yields ? PART_WHILE_YIELDING : 1);
         }
     }
@@ -200,7 +201,7 @@ public final class Budget {
         if (queue.urgency == Urgency.BLOCKING || isUnlimited()) {
             return 0;
         }
-        return offloaded >= cores && queue.urgency != Urgency.INDEX
+        return offloaded >= cores && !queue.urgency.mustKeepPace()
                 ? Long.MAX_VALUE
                 : Math.min(queue.own.nanosUntilPaid(), spare.nanosUntilPaid());
     }
