@@ -38,6 +38,7 @@ That is about 4% of a late box's packets. No socket option lengthens the 40 ms.
 |---|---|
 | A client that holds its appends for up to 250 ms while a node stays late | Built, and its one run on boxes was lost unread. At 3.5 appends a second on a connection it could join few of them. |
 | Acks between followers that wait for the next frame, to peers that share few shards | By our count it saves 5% of a survivor's packets, and only once copies end. Leaders send to such peers in most flushes anyway. |
+| Fewer heartbeats to the four peers with which a node shares only the directory | A box sends and takes 296 packets a second for heartbeats, 120 of them bare acknowledgements, so those peers cost about 4% of its packets. But a node's trust in its copy of the directory lapses by the same heartbeats, and we did not want to change that rule for 4%. |
 | A pause of 16 ms at most and not 20, to stay under the 40 | By the figures above, peers' frames would cost what the acknowledgements save. |
 
 **Wrong guess.** We took one set to be the cluster in small. It is for a box's cost, but not for anything that a client averages over all its calls.
