@@ -35,5 +35,5 @@ Two sets of five one-core boxes ran side by side at the customer's load, one wit
 **Against each set's quiet p99 that is 2.4 and 1.6 times, in place of about 3, but the boxes differed and it is one run.** The first rotation's worst second came before any caller had moved far. In those 1.5 s a node makes its keys and TLS contexts, shakes hands 16 times with
 its peers, and compiles some 130 methods: about 250 ms of a core that had 20 to 30% to spare. The slowest box had no idle time and lost 16% to its host. A node now replaces its links one by one, over two seconds.
 
-Two more changes followed, and neither was priced by itself on boxes. Callers are moved as fast as the node's room allows, from 33 a second down to 4. And certificates' signatures are checked in native
+Two more changes followed, and neither was priced by itself on boxes. Callers are moved as fast as the node's room allows, from 33 a second down to 6. At first any room over 30% got the full rate, which filled such boxes within a second; it now takes 60%. And certificates' signatures are checked in native
 code (`NativeEcdsa`): the JDK's own took 0.9 to 1.1 s for the first 60, while it was interpreted, and the native one takes under 0.1 s.

@@ -19,9 +19,10 @@ final class OldKeySessions implements AutoCloseable {
     /** An operator's connection is left alone for one period, so that the command which rotates can finish. */
     private static final int SWEEP_SECONDS = 11;
     private static final int IDLE_TICK_MILLIS = 250;
-    /** With {@link #AMPLE_ROOM}. On a core that has none, callers move once an idle tick. */
+    /** With {@link #AMPLE_ROOM}. That takes a sixth of a small core, which is all that one with 35% idle really has. */
     private static final int MOVING_TICK_MILLIS = 30;
-    private static final double AMPLE_ROOM = 0.3;
+    private static final int STRAINED_TICK_MILLIS = 170;
+    private static final double AMPLE_ROOM = 0.6;
     private static final int MOST_MOVING_TICKS = 135;
 
     private final ClientPort port;
@@ -77,7 +78,7 @@ final class OldKeySessions implements AutoCloseable {
 
     private static int movingTickMillis(MachineLoad load) {
         double strain = MachineLoad.strain(load.room(), AMPLE_ROOM);
-        return MOVING_TICK_MILLIS + (int) (strain * strain * (IDLE_TICK_MILLIS - MOVING_TICK_MILLIS));
+        return MOVING_TICK_MILLIS + (int) (strain * (STRAINED_TICK_MILLIS - MOVING_TICK_MILLIS));
     }
 
     @Override
