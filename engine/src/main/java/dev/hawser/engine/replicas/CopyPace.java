@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 final class CopyPace {
     private static final long SECOND_NANOS = 1_000_000_000;
     /** Short beside the time for which a silent node is waited for before it is replaced. */
-    private static final long REPLACEMENT_NANOS = 95 * SECOND_NANOS;
+    private static final long REPLACEMENT_NANOS = 85 * SECOND_NANOS;
     /** A leader moves one shard at a time, and its learners' links cost something for as long as they last. */
     private static final long MOVE_NANOS = 20 * SECOND_NANOS;
     /** A copy that is late is given this long, so that it does not take the whole budget at once. */
