@@ -18,8 +18,22 @@ got no verdict: its audit's export crawled, and we stopped it. The builds of run
 | 5 | `08c8edf9` | 0 | 2.6 | 68 | 81; 87; 73 | **125** | 91 | **135** | **127; 191** |
 | 6 | `e7fde438` and exports in runs | 0 | 1.8 | 61 | 74; 82; 67 | **130** | **126** | **95** | 119; 97 |
 
-**No run passed.** Bold figures miss their limits, and every stall is over 1 s. The stall is the longest that any one load machine saw, which for a quiet shard is close to its slowest
+**None of these passed.** Bold figures miss their limits, and every stall is over 1 s. The stall is the longest that any one load machine saw, which for a quiet shard is close to its slowest
 append. Run 2's power cuts and partition came 7 s late. In runs 4 to 6, five elections came outside the faults, all within 3 s of the partition's end, when a hand-over found no successor.
+
+### Later runs
+
+The network that joins the boxes costs each of them about 55 ms every 2 s with 160 machines on it, and less with fewer. So these runs give that number too. Each is on other boxes.
+
+| Run | Build | Machines | Calls failed | Stall, s | Quiet p99 | Box; zone; cut-off | Rotation | Removal | Moves | Removal; moves, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7 | `8998da4d` | 150 or more | 325 | 5.1 | 138 | | | | | |
+| 8 | `96d75ce9` | 150 or more | 12,403 | 5.9 | 93 | | | | | unfinished |
+| 9 | `7212fd06` | 69 | 13 | 3.4 | 61 | 58; 82; 78 | **285** | **129** | 81 | **150**; 46 |
+| 10 | `e1bbbbcd` | 108 | 0 | 1.7 | 89 | 78; 88; 83 | 84 | 132 | 104 | **122**; 76 |
+
+The other figures of runs 7 and 8 were lost, and their histories got no verdict; the later histories kept every promise. Between 8 and 9, a run of `aff6ab01` with only the rotation, the removal and the moves had 6,160 failed calls.
+The same boxes carried 33,000 a second with no fault and no refusal, at a p99 of 145 ms. [Our own remedies for slow boxes](stable-under-strain.md) caused the failures, and run 10 has them mended. Its quiet p99 is high, which flatters its ratios.
 
 ## Bottlenecks, in the order met
 
