@@ -259,7 +259,11 @@ class CopiedRunsTest {
             s.until("A leads again", () -> s.replica(s.a).takesProposals());
             assertEquals(0, repaired(s.a));
             if (reader.equals("export")) {
-                assertThrows(DamagedException.class, () -> s.a.boot().engine().histories().local.scan(0, victim.index));
+                assertThrows(DamagedException.class, () -> {
+                    for (long next = 1; next <= victim.index;) {
+                        next = s.a.boot().engine().histories().local.scan(0, next).end().index() + 1;
+                    }
+                });
             } else {
                 Archivist archivist = new Archivist(s.world, s.operator);
                 archivist.setArchive();

@@ -88,11 +88,14 @@ class StandingAsideTest {
     @Test
     void aFullMemberKeepsItsSeatWhileAnotherIsAway() {
         Stage.play(s -> {
-            fill(s, s.d);
+            List<Machine> full = fill(s, s.d, s.e);
+            // The leader must know that E does not count.
+            restart(List.of(s.e));
+            s.run(SECOND);
             s.e.cutPower();
             restart(List.of(s.c));
             s.never(10 * SECOND, "D gives up its seat", () -> status(s, s.d) != RecoveryStatus.RECOVERED);
-            s.d.disk.setCapacity(Long.MAX_VALUE);
+            full.forEach(each -> each.disk.setCapacity(Long.MAX_VALUE));
             s.commit(s.a, s.b, s.c, s.d);
         });
     }
