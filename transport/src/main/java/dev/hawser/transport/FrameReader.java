@@ -1,6 +1,7 @@
 package dev.hawser.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -16,12 +17,14 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
 
     private final int maxFrameBytes;
     private final IntConsumer buffering;
+    private final boolean onHeap;
     private long length;
     private int lengthBytesRead;
     private @Nullable ByteBuf unfinished;
 
     /** {@code buffering} is told a frame's length before any of it is kept, and 0 when it is whole. */
-    FrameReader(int maxFrameBytes, IntConsumer buffering) {
+    FrameReader(int maxFrameBytes, boolean onHeap, IntConsumer buffering) {
+        this.onHeap = onHeap;
         this.maxFrameBytes = maxFrameBytes;
         this.buffering = buffering;
     }
@@ -61,7 +64,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
                 return in.readRetainedSlice(size);
             }
             buffering.accept(size);
-            unfinished = context.alloc().directBuffer(Math.min(size, FIRST_BUFFER_BYTES), size);
+            unfinished = size <= FIRST_BUFFER_BYTES && onHeap
+                    ? Unpooled.wrappedBuffer(new byte[size]).clear()
+                    : context.alloc().directBuffer(Math.min(size, FIRST_BUFFER_BYTES), size);
         }
         ByteBuf frame = unfinished.writeBytes(in, Math.min(in.readableBytes(), unfinished.maxWritableBytes()));
         if (frame.readableBytes() < size) {
