@@ -92,16 +92,6 @@ public final class WireReader {
         return raw(smallNumber());
     }
 
-    /** What {@link #bytes()} would return, as a view of the input if that is on the heap. The input must never change. */
-    public ByteBuffer keptBytes() {
-        if (!buffer.hasArray()) {
-            return ByteBuffer.wrap(bytes());
-        }
-        int length = smallNumber();
-        skip(length);
-        return ByteBuffer.wrap(buffer.array(), buffer.arrayOffset() + buffer.position() - length, length);
-    }
-
     /** Passes over what {@link #bytes()} would return. */
     public void skipBytes() {
         skip(smallNumber());

@@ -16,12 +16,6 @@ public final class WireWriter {
 
     private byte[] buffer;
     private int size;
-    /** Null unless this writer gathers. */
-    private @Nullable List<Loan> loans;
-    private int lentBytes;
-
-    /** Bytes that belong before offset {@code at} of the array. */
-    public record Loan(int at, byte[] bytes, int from, int length) {}
 
     public WireWriter() {
         this(256);
@@ -74,26 +68,6 @@ public final class WireWriter {
         return this;
     }
 
-    /** As {@link #raw}, for bytes that never change. A writer that gathers only notes where they are. */
-    public WireWriter lent(byte[] bytes, int from, int length) {
-        if (loans == null) {
-            return raw(bytes, from, length);
-        }
-        loans.add(new Loan(size, bytes, from, length));
-        lentBytes += length;
-        return this;
-    }
-
-    /** From now on, what was written is the array with these loans put into it. */
-    public WireWriter gatherInto(@Nullable List<Loan> noted) {
-        loans = noted;
-        return this;
-    }
-
-    public int sizeWithLoans() {
-        return size + lentBytes;
-    }
-
     /** Moves the reader's next bytes here, with one copy. */
     public WireWriter raw(WireReader in, int length) {
         in.need(length);
@@ -139,11 +113,7 @@ public final class WireWriter {
     }
 
     public WireWriter endSized(int start) {
-        int length = size - start;
-        for (int i = loans == null ? -1 : loans.size() - 1; loans != null && i >= 0 && loans.get(i).at >= start; i--) {
-            length += loans.get(i).length;
-        }
-        INTS.set(buffer, start - Integer.BYTES, length);
+        INTS.set(buffer, start - Integer.BYTES, size - start);
         return this;
     }
 
@@ -162,8 +132,6 @@ public final class WireWriter {
 
     public WireWriter reset() {
         size = 0;
-        lentBytes = 0;
-        loans = null;
         return this;
     }
 

@@ -1,7 +1,6 @@
 package dev.hawser.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -17,14 +16,12 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
 
     private final int maxFrameBytes;
     private final IntConsumer buffering;
-    private final boolean onHeap;
     private long length;
     private int lengthBytesRead;
     private @Nullable ByteBuf unfinished;
 
     /** {@code buffering} is told a frame's length before any of it is kept, and 0 when it is whole. */
-    FrameReader(int maxFrameBytes, boolean onHeap, IntConsumer buffering) {
-        this.onHeap = onHeap;
+    FrameReader(int maxFrameBytes, IntConsumer buffering) {
         this.maxFrameBytes = maxFrameBytes;
         this.buffering = buffering;
     }
@@ -64,9 +61,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
                 return in.readRetainedSlice(size);
             }
             buffering.accept(size);
-            unfinished = size <= FIRST_BUFFER_BYTES && onHeap
-                    ? Unpooled.wrappedBuffer(new byte[size]).clear()
-                    : context.alloc().directBuffer(Math.min(size, FIRST_BUFFER_BYTES), size);
+            unfinished = context.alloc().directBuffer(Math.min(size, FIRST_BUFFER_BYTES), size);
         }
         ByteBuf frame = unfinished.writeBytes(in, Math.min(in.readableBytes(), unfinished.maxWritableBytes()));
         if (frame.readableBytes() < size) {

@@ -10,8 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -51,7 +49,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         this.channel = channel;
     }
 
-    /** A frame has arrived. The buffer is valid only during the call, unless it is on the heap. */
+    /** A frame has arrived. The buffer is valid only during the call. */
     protected abstract void received(ByteBuffer frame);
 
     protected abstract void encode(T item, WireWriter out);
@@ -64,7 +62,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
 
     /** Starts reading. Call it on the event loop. */
     protected final void attach(int maxFrameBytes) {
-        channel.pipeline().addLast(new FrameReader(maxFrameBytes, !sharesFrames(), this::buffering), this);
+        channel.pipeline().addLast(new FrameReader(maxFrameBytes, this::buffering), this);
     }
 
     /** Stops reading frames, and leaves the socket open. Call it on the event loop, between reads. */
@@ -123,7 +121,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected final ByteBuf encodeFrame(Consumer<WireWriter> content) {
         WireWriter out = SCRATCH.get().reset();
         content.accept(out);
-        ByteBuf frame = addFrame(channel.alloc().directBuffer(LENGTH_BYTES + out.size()), out, List.of());
+        ByteBuf frame = addFrame(channel.alloc().directBuffer(LENGTH_BYTES + out.size()), out);
         trimScratch(out);
         return frame;
     }
@@ -190,20 +188,18 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
             return;
         }
         WireWriter out = SCRATCH.get();
-        List<WireWriter.Loan> loans = new ArrayList<>();
         ByteBuf batch = null;
         try {
             while (!outbox.isEmpty() && (batch == null || batch.readableBytes() < FLUSH_BYTES)) {
-                out.reset().gatherInto(loans);
+                out.reset();
                 int items = 0;
                 do {
                     encode(outbox.remove(), out);
                 } while (sharesFrames() && out.size() < BATCH_BYTES && ++items < BATCH_ITEMS && !outbox.isEmpty());
                 if (batch == null) {
-                    batch = channel.alloc().directBuffer(LENGTH_BYTES + out.sizeWithLoans());
+                    batch = channel.alloc().directBuffer(LENGTH_BYTES + out.size());
                 }
-                addFrame(batch, out, loans);
-                loans.clear();
+                addFrame(batch, out);
             }
         } catch (RuntimeException e) {
             // Items are lost, which the other end can only learn from a close.
@@ -218,15 +214,8 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static ByteBuf addFrame(ByteBuf frames, WireWriter content, List<WireWriter.Loan> loans) {
-        frames.writeInt(content.sizeWithLoans());
-        int done = 0;
-        for (WireWriter.Loan loan : loans) {
-            frames.writeBytes(content.array(), done, loan.at() - done).writeBytes(loan.bytes(), loan.from(),
-                    loan.length());
-            done = loan.at();
-        }
-        return frames.writeBytes(content.array(), done, content.size() - done);
+    private static ByteBuf addFrame(ByteBuf frames, WireWriter content) {
+        return frames.writeInt(content.size()).writeBytes(content.array(), 0, content.size());
     }
 
     private static void trimScratch(WireWriter scratch) {

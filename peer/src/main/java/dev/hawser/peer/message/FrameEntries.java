@@ -27,7 +27,7 @@ final class FrameEntries implements Function<WireReader, Entry> {
     }
 
     Block readBlock(WireReader in) {
-        Block block = Block.readInPlace(cluster, in);
+        Block block = Block.read(cluster, in);
         weigh(block.weight());
         return block;
     }

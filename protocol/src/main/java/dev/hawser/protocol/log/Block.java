@@ -39,7 +39,6 @@ public final class Block {
 
     private final Hash cluster;
     private final byte[] bytes;
-    private final int base;
     private final long[] rows;
     private final long[] hashes;
     /** Two words for each event, entry after entry. */
@@ -47,10 +46,9 @@ public final class Block {
     /** Made when first asked for, which for a {@link Run} is never. */
     private @Nullable Hash root;
 
-    Block(Hash cluster, byte[] bytes, int base, long[] rows, long[] hashes, long[] eventKeys) {
+    Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, long[] eventKeys) {
         this.cluster = cluster;
         this.bytes = bytes;
-        this.base = base;
         this.rows = rows;
         this.hashes = hashes;
         this.eventKeys = eventKeys;
@@ -94,7 +92,7 @@ public final class Block {
             entry.header().bodyDigest().copyTo(rows, row + BODY_DIGEST);
             entry.hash().copyTo(hashes, i * MerkleTree.WORDS);
         }
-        return new Block(cluster, out.array(), 0, rows, hashes, keys);
+        return new Block(cluster, out.array(), rows, hashes, keys);
     }
 
     /** Copies the entries, and computes every hash from their content. */
@@ -105,15 +103,8 @@ public final class Block {
         return new BlockScanner(cluster, bytes, bytes.length, count).scan();
     }
 
-    /** The same, but entries that are on the heap stay where they lie. */
-    public static Block readInPlace(Hash cluster, WireReader in) {
-        int count = in.smallNumber();
-        WireReader.require(count >= 1 && count <= MAX_ENTRIES, "bad number of entries in a block");
-        return new BlockScanner(cluster, in.keptBytes(), count).scan();
-    }
-
     public void write(WireWriter out) {
-        out.number(size()).number(encodedBytes()).lent(bytes, base, encodedBytes());
+        out.number(size()).number(encodedBytes()).raw(bytes, 0, encodedBytes());
     }
 
     public int size() {
@@ -121,7 +112,7 @@ public final class Block {
     }
 
     public int encodedBytes() {
-        return end(size() - 1) - base;
+        return end(size() - 1);
     }
 
     /** At least the weight of its entries once they are decoded. */
@@ -151,7 +142,7 @@ public final class Block {
 
     /** Where the entry's encoding, which {@link Entry#read} reads, starts in {@link #bytes}. */
     public int start(int entry) {
-        return entry == 0 ? base : end(entry - 1);
+        return entry == 0 ? 0 : end(entry - 1);
     }
 
     public int end(int entry) {
@@ -211,10 +202,10 @@ public final class Block {
 
     /** The entry's event ids, in UTF-8. */
     public List<byte[]> eventIds(int entry) {
-        int at = (int) (rows[entry * WORDS + NAMES_AT] - BatchLayout.NAMES_AT);
+        int base = (int) (rows[entry * WORDS + NAMES_AT] - BatchLayout.NAMES_AT);
         BatchLayout layout = new BatchLayout();
-        layout.read(BatchFormat.V2, new WireReader(ByteBuffer.wrap(bytes, at, end(entry) - at)));
-        return layout.ids(bytes, at);
+        layout.read(BatchFormat.V2, new WireReader(ByteBuffer.wrap(bytes, base, end(entry) - base)));
+        return layout.ids(bytes, base);
     }
 
     private int keysStart(int entry) {

@@ -17,7 +17,6 @@ import java.util.List;
 final class BlockScanner {
     private final Hash cluster;
     private final byte[] bytes;
-    private final int first;
     private final WireReader in;
     private final long[] rows;
     private final long[] hashes;
@@ -27,15 +26,10 @@ final class BlockScanner {
     private final List<Hash> digests = new ArrayList<>();
 
     BlockScanner(Hash cluster, byte[] bytes, int length, int count) {
-        this(cluster, ByteBuffer.wrap(bytes, 0, length), count);
-    }
-
-    BlockScanner(Hash cluster, ByteBuffer entries, int count) {
         this.cluster = cluster;
-        bytes = entries.array();
-        first = entries.position();
-        in = new WireReader(entries);
-        WireReader.require(count <= entries.remaining() / Hash.BYTES, "truncated");
+        this.bytes = bytes;
+        in = new WireReader(ByteBuffer.wrap(bytes, 0, length));
+        WireReader.require(count <= length / Hash.BYTES, "truncated");
         rows = new long[count * Block.WORDS];
         hashes = new long[count * MerkleTree.WORDS];
         keys = new long[2 * count];
@@ -46,7 +40,7 @@ final class BlockScanner {
             scan(entry * Block.WORDS).copyTo(hashes, entry * MerkleTree.WORDS);
         }
         WireReader.require(!in.hasMore(), "trailing bytes");
-        return new Block(cluster, bytes, first, rows, hashes, keys);
+        return new Block(cluster, bytes, rows, hashes, keys);
     }
 
     private Hash scan(int row) {
