@@ -203,9 +203,6 @@ public final class Sockets {
                 Certificate[] shown = session.getLocalCertificates();
                 Identity local = shown == null ? null : Identity.of((X509Certificate) shown[0]);
                 Secured secured = new Secured(channel, local, Identity.of(chain.get(0)), chain);
-                if (Epoll.isAvailable()) {
-                    channel.config().setAllocator(LoopBuffers.INSTANCE);
-                }
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 512 << 10));
                 channel.pipeline().remove(untilOpen);
                 opened.accept(secured);
