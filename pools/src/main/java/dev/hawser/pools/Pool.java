@@ -60,7 +60,7 @@ public final class Pool {
     }
 
     void give(Payer payer, long amount) {
-        if (held.computeIfPresent(payer, (same, own) -> own == amount ? null : own - amount) == null) {
+        if (held.merge(payer, -amount, (own, change) -> own + change == 0 ? null : own + change) == null) {
             lastRefused.remove(payer);
         }
         used.addAndGet(-amount);

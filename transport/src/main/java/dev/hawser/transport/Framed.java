@@ -33,6 +33,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected static final int BATCH_ITEMS = 512;
     private static final int FLUSH_BYTES = 1 << 20;
     private static final int KEPT_SCRATCH_BYTES = 4 << 20;
+    private static final ByteBuffer NO_FRAME = ByteBuffer.allocate(0);
     private static final Scratch<WireWriter> SCRATCH = new Scratch<>(WireWriter::new);
 
     protected final Channel channel;
@@ -42,6 +43,8 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable drain = this::drain;
     private final Runnable scheduleDrain = this::scheduleDrain;
+    private final Runnable receive = this::receive;
+    private ByteBuffer arrived = NO_FRAME;
     private volatile long heardNanos = System.nanoTime();
     private @Nullable Throwable failure;
 
@@ -246,11 +249,17 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         ByteBuf frame = (ByteBuf) message;
         try {
             if (failure == null) {
-                WakeBatch.of(() -> received(frame.nioBuffer()));
+                arrived = frame.nioBuffer();
+                WakeBatch.of(receive);
             }
         } finally {
+            arrived = NO_FRAME;
             frame.release();
         }
+    }
+
+    private void receive() {
+        received(arrived);
     }
 
     @Override

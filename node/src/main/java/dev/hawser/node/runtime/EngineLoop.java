@@ -15,6 +15,10 @@ public final class EngineLoop {
     private final Consumer<Throwable> crashed;
     /** Set until {@link #start}, so that early wake-ups wait for it. */
     private final AtomicBoolean woken = new AtomicBoolean(true);
+    // Made once: with a node's compiler flags, each new lambda is a native call.
+    private final Runnable onWake = this::onWake;
+    private final Runnable run = this::run;
+    private final Runnable oneStep = this::step;
     private @Nullable LongSupplier step;
     private @Nullable Future<?> timer;
 
@@ -33,7 +37,7 @@ public final class EngineLoop {
 
     public void wake() {
         if (!woken.get() && woken.compareAndSet(false, true) && !loop.isShuttingDown()) {
-            loop.execute(this::onWake);
+            loop.execute(onWake);
         }
     }
 
@@ -50,7 +54,7 @@ public final class EngineLoop {
     }
 
     private void run() {
-        WakeBatch.of(this::step);
+        WakeBatch.of(oneStep);
     }
 
     private void step() {
@@ -64,7 +68,7 @@ public final class EngineLoop {
             long nanos = step.getAsLong();
             // Even a step that is due now goes through the timer, which lets the sockets of a shared loop go first.
             if (!woken.get()) {
-                timer = loop.schedule(this::run, nanos, TimeUnit.NANOSECONDS);
+                timer = loop.schedule(run, nanos, TimeUnit.NANOSECONDS);
             }
         } catch (RuntimeException | Error bug) {
             // The engine's state can no longer be trusted; a restart rebuilds it from the log.

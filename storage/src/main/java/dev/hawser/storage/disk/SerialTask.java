@@ -11,6 +11,7 @@ public final class SerialTask {
     private final DiskState state;
     private final Step step;
     private final AtomicInteger wakes = new AtomicInteger();
+    private final Runnable run = this::run;
     private volatile boolean stopped;
 
     public SerialTask(Executor executor, DiskState state, Step step) {
@@ -22,7 +23,7 @@ public final class SerialTask {
     /** Any thread. At least one step starts after this call. */
     public void wake() {
         if (wakes.getAndIncrement() == 0 && !stopped) {
-            executor.execute(this::run);
+            executor.execute(run);
         }
     }
 
@@ -33,7 +34,7 @@ public final class SerialTask {
             more = !stopped && runHere();
         }
         if ((more || wakes.addAndGet(-seen) > 0) && !stopped) {
-            executor.execute(this::run);
+            executor.execute(run);
         }
     }
 
