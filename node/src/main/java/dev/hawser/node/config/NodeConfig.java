@@ -41,9 +41,9 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     private static final long MIN_MEMORY = 4 << 20;
 
     public NodeConfig {
-        // Each further thread is woken for less work, so a node takes four only with cores to spare: journal/blocks.md.
+        // Each further thread is woken for less work, so a node takes more only with cores to spare: journal/links-cost.md.
         if (networkThreads == 0) {
-            networkThreads = Runtime.getRuntime().availableProcessors() < 4 ? 1 : cores < 8 ? 2 : 4;
+            networkThreads = Runtime.getRuntime().availableProcessors() < 4 ? 1 : Math.clamp((int) cores / 2, 2, 4);
         }
     }
 

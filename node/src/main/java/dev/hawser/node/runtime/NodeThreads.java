@@ -53,7 +53,9 @@ public final class NodeThreads implements AutoCloseable {
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
         archiveWork = pool(LowPriority.of(new DefaultThreadFactory("hawser-archive", true)), Math.min(2 * nodes, 16));
         network = Sockets.loops("hawser-net", networkThreads);
-        links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
+        // A replica set's four links do not share an odd number evenly.
+        int linkThreads = engineThreads == 0 ? 0 : networkThreads / 2 * 2;
+        links = linkThreads == 0 ? network : Sockets.loops("hawser-link", linkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
         groupedReads = new BatchingExecutor(reads);
