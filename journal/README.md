@@ -90,6 +90,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Stalls on full boxes, and overload shed by the client](stalls-and-shedding.md)
 - [What stops a node of four cores](several-cores.md)
 - [One cycle for every node, and an index that keeps pace](one-cycle.md)
+- [What framing, TLS and sockets cost](links-cost.md), and [runs of capacity](runs-of-capacity.md) beside the last release, the floor and BookKeeper
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
 - [Listing streams, and importing events](streams-and-import.md)
 - [A restore is a new era of the same cluster](restore.md)
