@@ -8,7 +8,7 @@ are out again. A needless probe was found, and is gone. [The runs](runs-of-capac
 ## The account, beside the floor's
 
 Five four-core virtual machines at 40,000 appends a second: 4,096 shards, flat tenants, no reads. Figures are async-profiler's samples of all five nodes over 11 s,
-in µs for an append. Hawser `2142b0f3` and the floor ran on the same boxes, two minutes apart. The boxes differed by 22%, and no index files were merged in those seconds.
+in µs for an append. Hawser and the floor ran on the same boxes, two minutes apart, among [these runs](runs-of-capacity.md#five-four-core-servers). The boxes differed by 22%, and no index files were merged in those seconds.
 The last column is one node of five on 32 cores, at 100,000 a second with files in memory and four client threads.
 
 | Stage | Hawser | The floor | On 32 cores |
@@ -58,7 +58,7 @@ be as full as the loop, and our run there failed to start.
 
 The profile showed checkpoints being gathered in a healthy cluster. A calm replica among 4,096 is looked at every 400 ms. If an entry was in flight at that moment, and nothing had
 committed since the last look, the follower counted its wait from that look. It probed every member, and asked the leader for a checkpoint. The answers were single acks,
-so every node then counted its blocks' acks one by one. The wait now starts when the entry arrives. Nodes with under 3,000 replicas never did this.
+so every node then counted its blocks' acks one by one. The wait now starts when the entry arrives (`2142b0f3`). Nodes with under 3,000 replicas never did this.
 
 | | Before | After |
 |---|---|---|

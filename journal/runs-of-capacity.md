@@ -5,7 +5,7 @@ No answer was wrong. [The manual](../docs/reference/performance.md) has the summ
 
 ## Five four-core servers
 
-One set of five four-core servers and three eight-core load machines ran each system three times, on 4,096 shards without reads. Hawser was `2142b0f3`. Each turn began on an empty disk,
+One set of five four-core servers and three eight-core load machines ran each system three times, on 4,096 shards without reads. Hawser was `4889fd06` with the mended probe of `2142b0f3`. Each turn began on an empty disk,
 and warmed for 24 to 34 s (the floor 10). A step had 2 s of warm-up and 8 measured, flat and skewed by turns. A small wrapper ran all steps of a turn in one JVM on each load machine.
 No Hawser or BookKeeper load fell more than 14 ms behind. The host took at most 8% of a server, but for 15% in two of BookKeeper's steps.
 
