@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -79,7 +80,7 @@ class PassTest implements NodeConnection.Listener {
         }
         // Not even at its own node over HTTPS, where no certificate of the node's is tied to it.
         cluster.node(3).handle(read(seen), replies::add);
-        assertRefused(replies.take());
+        assertRefused(nextReply());
     }
 
     @Test
@@ -98,7 +99,13 @@ class PassTest implements NodeConnection.Listener {
         cluster.order(new Change.IssueKey(
                 cluster.authority().issue(cluster.founded().genesis().cluster(), 3, 2, next, List.of())));
         until("the retired key's connection is closed", () -> !held.isOpen());
-        assertInstanceOf(Reply.RoutesProof.class, ask(open(1, asNode), attest("")));
+        // The notice comes unasked. A request ends the connection, and so could have overtaken it.
+        NodeConnection retired = open(1, asNode);
+        assertInstanceOf(Reply.RoutesProof.class, nextReply());
+        retired.send(1, attest(""));
+        until("its new connection is closed", () -> !retired.isOpen());
+        retired.loop().submit(() -> {}).sync();
+        assertNull(replies.poll());
     }
 
     @Test
@@ -197,7 +204,11 @@ class PassTest implements NodeConnection.Listener {
 
     private Reply ask(NodeConnection connection, Request request) throws InterruptedException {
         connection.send(1, request);
-        return replies.take();
+        return nextReply();
+    }
+
+    private Reply nextReply() throws InterruptedException {
+        return Objects.requireNonNull(replies.poll(1, TimeUnit.MINUTES), "no reply came");
     }
 
     private static void assertRefused(Reply reply) {
