@@ -29,8 +29,10 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.recovery.FolderScan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,6 +45,7 @@ public final class Recovery {
     /** How long the operator waits before vouching, so that shards which do not need it show that they do not. */
     private static final long VOUCH_AFTER = 3 * SECOND;
 
+    private final Set<Boot> seenFailed = new HashSet<>();
     private final World world;
     private final Operator operator;
     private final Runnable vouch;
@@ -148,7 +151,8 @@ public final class Recovery {
     private void tend(Machine machine) {
         operator.reenrol(machine);
         Boot boot = machine.boot();
-        if (boot != null && boot.store().health() == Store.Health.FAILED) {
+        // The last look may itself have met the damage, and no operator restarts a node in the instant that it fails.
+        if (boot != null && boot.store().health() == Store.Health.FAILED && !seenFailed.add(boot)) {
             machine.kill();
         }
         // A sync that was set to fail may do so during a start, once.
