@@ -31,6 +31,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Exactly once by id, however a retry is grouped](regrouped-retries.md)
 - [One idea of an event, of a CSV file, and of a page of a list](ordinary-input.md)
 - [Elections under overload](election-storms.md)
+- [Contested elections are settled by messages](split-votes.md)
 - [Timing every feature, and what HTTP costs](features.md)
 - [Feeds are pulled, a shard's page at a time](feeds.md)
 - [The first working version](first-working-version.md)

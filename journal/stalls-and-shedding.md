@@ -47,7 +47,7 @@ was cut off takes no shard back for 3 s. A partition that comes by degrees was t
 | Its disk hangs | 600 | up to 606, in the same run | | 315 to 888 |
 | Stopped half of the time: p99 of three seconds | 25 after 1 s | | 251, 61, 23 | 199, 173, 46, in the first |
 
-**A kill on Small may have got worse.** Before this work two runs had 132 and 152, and since the rule for overrun nodes none was under 234. We did not trace that.
+**A kill on Small may have got worse.** Before this work two runs had 132 and 152, and since the rule for overrun nodes none was under 234. [A later entry](split-votes.md) traces that, and mends the splits below.
 
 **On Large the tail is split votes.** Hundreds of stand-ins start together, and a term with no winner costs 600 to 1,200 ms. A lost campaign also kept its place among the node's 256 for 1.5 s. That is mended,
 and four cores have 512, but splits remain. A second fault within 6 s of a member's return stalled some shards for 1.4 to 7.9 s, through repeated splits and, we infer, a majority that needed the laggard.
