@@ -57,7 +57,7 @@ about 600 to 750 elections a second. A profile on another machine had no hot spo
 The slowest append had gone from 132 and 152 ms to 282 and more. We did not run that older build again, and found two costs.
 
 In ten kills with each step logged, the survivors saw the links close within 155 ms, by clocks that differ by tens. From then until the last shard was ready took 60 to 145 ms in nine, and 320 in
-one. Yet appends took up to 1,139 ms, and **the load machine had little or no idle time.** Each of its 120 threads dialled the dead node 20 times a second, with a TLS engine each time.
+one. Yet appends took up to 1,139 ms, and **the load machine was nearly full,** with 0 to 28% idle. Each of its 120 threads dialled the dead node 20 times a second, with a TLS engine each time.
 Now a client's threads take turns until the node answers one of them. The clock switched that on for every other kill:
 
 | Redials | The slowest append after each of five kills, ms |
