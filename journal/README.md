@@ -73,6 +73,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Sixty boxes through the fault script](sixty-boxes.md)
 - [Rotating keys under 7,200 connections](rotation-under-load.md)
 - [Runs of the simulator and of torture](runs-of-the-checks.md)
+- [Every planted bug, and more seeds for every script](running-every-planted-bug.md)
 - [Runs of the store alone](runs-of-the-store.md)
 - [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): the runs behind the manual's figures, and every figure of release 0.1.0
 - [Rereading the caveats](trust-gaps.md)
