@@ -54,5 +54,6 @@ One run of each, on a shared machine.
 | The same from `48d06e0`, rolling | The same |
 | Both releases' examples, unchanged, on Java 17 with the new client | They compiled and printed what their READMEs show. |
 | Both commands of the README at `7212fd06`, in a new clone with an empty Maven cache, on two cores | The demo took 86 s with its build, and the tests 42 minutes. None of 1,894 failed; 13 were skipped, and named the missing program. |
+| The same at `030aceb9`, with no Maven, curl, wget, Python, Node.js, gcc, jq, Perl or git on the `PATH` | The demo took 96 s. `PassTest` hung: its request ended a retired key's connection before the notice that it waited for had left. With that test mended (`fb9021d9`), `node`, `cli`, `lab` and `dist` passed too; `sim` was not run this way. |
 | 148 variants of an inventory, a `node.conf`, a profile and an import, as people and other programs save them | One was misread: a data folder's name with a no-break space made a new, empty folder. It is now refused. |
 | Rereading every caveat and setting | A `failure-timeout` over about 20 s let a node that was cut off honour a key after `credential revoke` had returned. The manual warned of it. Refusing the value would stop a node whose settings an earlier release took, so it counts as 15 s. |
