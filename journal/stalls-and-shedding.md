@@ -80,18 +80,23 @@ its two steps of 120,000. Under skew the heaviest tenants waited out their deadl
 
 Counting every append gave up two things that `AppendBacklogTest` had held, and the test had been loosened to fit. A model-made review of the tests found that. Both assertions are back.
 
-- Appends that a node held back for one tenant filled the line for all. Now a tenant counts against light ones only up to an eighth of the limit. Heavy ones still see the whole line, so together they get no more.
-- With thousands of equal tenants nearly all have none waiting, so they kept the longer line full, and the rest were refused after the overload had ended. That line is now open only while a third of the appends are from tenants that wait.
+- Appends that a node held back for one tenant filled the line for all, who got a tenth of the node. Now a tenant that is not being served counts against others only up to an eighth of the limit.
+- With thousands of equal tenants nearly all had none waiting, so they kept the longer line full, and 70 appends were refused after the overload had ended. That line is now for tenants
+  that seldom append, and is closed if they are two thirds of the load. Under Zipf some refusals still follow the end, while the line falls to 200 ms.
+- The same review found that appends which wait for an archive that is down looked like overload. Now all are shed only if the backlog moves: one acknowledgement in 8 must have taken over 100 ms.
+  Three local nodes, with the store down for 25 s and half the streams needing it, refused 319 appends that did not need it before. With one in 32, three runs refused 0, 0 and 7, the last after a single slow acknowledgement. With one in 8, one run refused none.
+  Taking an append out of the count once the node names the archive would come too late, since that can take 5 s.
 
-These are from the test's model, not from nodes: 5,000 appends a second, offered twice over, and the mean of ten seeds. "Light" is a tenant's only append.
+**Two wrong turns** passed every test, whose node serves in order. A real one takes tenants in turn, so we modelled that: 5,000 appends a second, Zipf, 30 s, one seed. None of this has been measured on overloaded nodes.
 
-| | Before | The longer line closes once it is mostly of different tenants | **Chosen** |
-|---|---|---|---|
-| Capacity used beside 5,000 held appends | 7 to 11% | 100% | 100% |
-| 5,000 equal tenants: refusals after the end; light ones refused | 70; 30% | 0; 50% | 0; 50% |
-| Zipf: the same | 53; 0% | 0.1; 36% | 53; 0% |
+| Offered 1.3; 2; 5 times the capacity | The lightest tenants' appends refused, % | Let in, and waited over 10 s |
+|---|---|---|
+| Before | 0; 13; 68 | 1,166; 1,106; 1,336 |
+| Every heavy tenant counts only up to an eighth | | 3,560; 1,381; 5,437 |
+| Only those not served do; any tenant with none waiting is light | 23; 49; 80 | 0; 0; 314 |
+| **And a light one has had at most two appends lately** | 0; 2; 60 | 0; 1,098; 966 |
 
-Under Zipf we kept the light tenants' place. The price is those 53 refusals, of tenants that have appends waiting, while the line falls to 200 ms.
+So where light tenants alone can fill a node, the heaviest still wait out their deadlines in the model.
 
 ## One tenant at each limit
 

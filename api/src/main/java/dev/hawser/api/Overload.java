@@ -3,6 +3,7 @@ package dev.hawser.api;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +53,12 @@ public final class Overload<T> {
         } else if (shed == 0) {
             flooders = Set.of();
         }
+    }
+
+    /** Goes on shedding only these of the flooders. */
+    public void narrowTo(Predicate<T> stillShed) {
+        shedsAll = false;
+        flooders = flooders.stream().filter(stillShed).collect(Collectors.toUnmodifiableSet());
     }
 
     public void stopShedding() {

@@ -18,25 +18,42 @@ final class AppendBacklog {
     private static final int LEAST_LIMIT = 8;
     /** A tenant with more than one such part of the limit is heavy. */
     private static final int PARTS = 8;
+    private static final int FEW_SLOW = 8;
+    /** A light tenant has none waiting, and has had no more than this acknowledged in the last period and this one. */
+    private static final int LIGHT_APPENDS = 2;
+
+    /** A tenant's appends that were acknowledged in one period, while there was a backlog. */
+    private static final class Served {
+        int count;
+        boolean anyQuick;
+    }
+
+    private static final Served NONE = new Served();
 
     private final Overload<String> overload = new Overload<>();
     private final Map<String, Integer> waitingByTenant = new HashMap<>();
+    private Map<String, Served> served = new HashMap<>();
+    private Map<String, Served> servedBefore = Map.of();
     private int waiting;
     private long limit;
     private long part;
-    /** What heavy tenants have beyond their parts. The node may be holding it back, while it has room for others. */
+    /**
+     * What heavy tenants that are not being served have beyond their parts, which keeps no other out. Those that are
+     * served count in full: tenants take turns at the node, so letting others in would starve them.
+     */
     private long excess;
     /**
-     * Whether a tenant that has none waiting may join a line that is half as long again. If nearly all are such, they
+     * Whether a light tenant may join a line that is half as long again. If nearly all appends are theirs, they
      * would only keep it that long, and shut the rest out until after the overload.
      */
-    private boolean prefersNewcomers;
+    private boolean prefersLight;
     private boolean everAcknowledged;
     private long acknowledgedAt;
     private long periodStart;
     private int acknowledged;
+    private int acknowledgedSlowly;
     private int offered;
-    private int offeredByWaiting;
+    private int offeredByOthers;
     private int refused;
     private boolean overflowed;
 
@@ -50,15 +67,17 @@ final class AppendBacklog {
             review(now);
         }
         int own = waitingByTenant.getOrDefault(tenant, 0);
+        boolean light = own == 0 && served.getOrDefault(tenant, NONE).count
+                + servedBefore.getOrDefault(tenant, NONE).count <= LIGHT_APPENDS;
         offered++;
-        offeredByWaiting += own > 0 ? 1 : 0;
-        boolean admits = !overload.sheds(tenant) || hasRoomFor(own);
+        offeredByOthers += light ? 0 : 1;
+        boolean admits = !overload.sheds(tenant) || hasRoomFor(own, light);
         refused += admits ? 0 : 1;
         return admits;
     }
 
-    private boolean hasRoomFor(int own) {
-        return (own < part ? waiting - excess : waiting) < (own == 0 && prefersNewcomers ? limit * 3 / 2 : limit);
+    private boolean hasRoomFor(int own, boolean light) {
+        return (own < part ? waiting - excess : waiting) < (light && prefersLight ? limit * 3 / 2 : limit);
     }
 
     boolean isShedding() {
@@ -74,29 +93,38 @@ final class AppendBacklog {
         overload.review(acknowledged, refused, waiting > HARMLESS_BACKLOG ? waiting : 0, overflowed,
                 () -> waitingByTenant);
         limit = Math.max(LEAST_LIMIT, shortLine);
-        part = limit / PARTS;
-        excess = 0;
-        for (int own : waitingByTenant.values()) {
-            excess += Math.max(0, own - part);
+        // A long line that nearly all walk past waits for something else, such as the archive. The node has room.
+        if (waiting > 2 * limit && acknowledgedSlowly * FEW_SLOW < acknowledged) {
+            overload.narrowTo(flooder -> !served.getOrDefault(flooder, NONE).anyQuick);
         }
-        prefersNewcomers = offeredByWaiting >= offered / 3;
+        part = limit / PARTS;
+        servedBefore = served;
+        served = new HashMap<>();
+        excess = 0;
+        waitingByTenant.forEach((tenant, own) -> excess += excessOf(tenant, own));
+        prefersLight = offeredByOthers >= offered / 3;
         periodStart = now;
         acknowledged = 0;
+        acknowledgedSlowly = 0;
         offered = 0;
-        offeredByWaiting = 0;
+        offeredByOthers = 0;
         refused = 0;
         overflowed = false;
     }
 
+    private long excessOf(String tenant, int own) {
+        return own <= part || served.containsKey(tenant) || servedBefore.containsKey(tenant) ? 0 : own - part;
+    }
+
     void add(String tenant) {
         waiting++;
-        excess += waitingByTenant.merge(tenant, 1, Integer::sum) > part ? 1 : 0;
+        excess += Math.min(1, excessOf(tenant, waitingByTenant.merge(tenant, 1, Integer::sum)));
     }
 
     void remove(String tenant) {
         waiting--;
         Integer left = waitingByTenant.computeIfPresent(tenant, (same, count) -> count == 1 ? null : count - 1);
-        excess -= (left == null ? 0 : left) >= part ? 1 : 0;
+        excess -= Math.min(1, excessOf(tenant, left == null ? 1 : left + 1));
     }
 
     /** An append had to be kept back, because the connection takes no more. */
@@ -104,8 +132,16 @@ final class AppendBacklog {
         overflowed = true;
     }
 
-    void acknowledged(long now) {
+    void acknowledged(String tenant, long startedAt, long now) {
         acknowledged++;
+        boolean quick = now - startedAt <= SHORT_WAIT_NANOS / 2;
+        acknowledgedSlowly += quick ? 0 : 1;
+        if (waiting > HARMLESS_BACKLOG) {
+            excess -= excessOf(tenant, waitingByTenant.getOrDefault(tenant, 0));
+            Served own = served.computeIfAbsent(tenant, same -> new Served());
+            own.count++;
+            own.anyQuick |= quick;
+        }
         everAcknowledged = true;
         acknowledgedAt = now;
     }

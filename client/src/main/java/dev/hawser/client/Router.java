@@ -279,8 +279,8 @@ final class Router implements NodeChannel.Observer {
     private void served(NodeChannel channel, PendingCall call, Reply reply) {
         call.attemptEnded(channel, true);
         hedges.answered(call, ioThread.now());
-        if (call.isAppend()) {
-            channel.appends.acknowledged(ioThread.now());
+        if (call.request instanceof Request.Append append) {
+            channel.appends.acknowledged(append.tenant(), call.startedAt, ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {
             routingTable.leaders.acknowledged(call.shard, channel.node(), call.sentAt, ioThread.now());

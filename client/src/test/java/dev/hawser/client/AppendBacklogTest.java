@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection to a node that reads and acknowledges a fixed number of appends a millisecond, in order. */
 class AppendBacklogTest {
@@ -31,7 +35,7 @@ class AppendBacklogTest {
             for (int n = 0; n < capacity && !sent.isEmpty() && now - sent.peek().at() >= delay; n++) {
                 Sent append = sent.remove();
                 backlog.remove(append.tenant());
-                backlog.acknowledged(now);
+                backlog.acknowledged(append.tenant(), append.at(), now);
                 longestWait = Math.max(longestWait, now - append.at());
                 served++;
             }
@@ -89,6 +93,24 @@ class AppendBacklogTest {
         assertFalse(backlog.admits("held", now));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 12, 5000})
+    void appendsThatWaitForTheArchiveGetNoOtherRefused(int tenantCount) {
+        tenants = () -> "t" + random.nextInt(tenantCount);
+        ArrayDeque<String> held = new ArrayDeque<>();
+        for (int i = 0; i < 25_000; i++) {
+            run(1, 1, 5);
+            String tenant = tenants.get();
+            assertTrue(backlog.admits(tenant, now), "refused after " + i + " ms");
+            backlog.add(tenant);
+            held.add(tenant);
+            if (held.size() > 10_000) {
+                backlog.remove(held.remove());
+            }
+        }
+        assertEquals(0, refused);
+    }
+
     @Test
     void aFewHeavyTenantsShareOneShortLine() {
         tenants = () -> "t" + random.nextInt(4);
@@ -116,6 +138,37 @@ class AppendBacklogTest {
             run(10, 10, 5);
             assertTrue(offer("light" + i));
         }
+    }
+
+    /** At 1.3 times its capacity, under Zipf's law. */
+    @Test
+    void whereTenantsTakeTurnsTheLightAreServedAndTheHeavyAreSeenThrough() {
+        Map<String, ArrayDeque<Long>> turns = new LinkedHashMap<>();
+        for (; now < 30_000 * MILLI; now += MILLI) {
+            for (int n = 0; n < 5 && !turns.isEmpty(); n++) {
+                String tenant = turns.keySet().iterator().next();
+                ArrayDeque<Long> own = turns.remove(tenant);
+                long at = own.remove();
+                longestWait = Math.max(longestWait, now - at);
+                backlog.acknowledged(tenant, at, now);
+                backlog.remove(tenant);
+                if (!own.isEmpty()) {
+                    turns.put(tenant, own);
+                }
+            }
+            for (int n = 0; n < 6 + now / MILLI % 2; n++) {
+                int rank = (int) Math.pow(40_000, random.nextDouble());
+                String tenant = "t" + rank;
+                if (backlog.admits(tenant, now)) {
+                    backlog.add(tenant);
+                    turns.computeIfAbsent(tenant, same -> new ArrayDeque<>()).add(now);
+                } else {
+                    assertTrue(rank < 20_000 || now < 15_000 * MILLI || turns.containsKey(tenant), tenant);
+                }
+            }
+        }
+        assertTrue(longestWait < 10_000 * MILLI, "waited " + longestWait);
+        turns.values().forEach(waiting -> assertTrue(now - waiting.element() < 10_000 * MILLI));
     }
 
     @Test
