@@ -24,6 +24,21 @@ Five nodes on 8 cores, with 4,096 shards, 40,000 tenants and 9,888 more that eac
 | A restart, three runs | 3.7 to 4.9 s | 13.7 to 17.0 s |
 | An emptied node, one run | 4.7 s | 19.9 s |
 
+## Growth
+
+We summed the deltas in a local cluster's archive, which are what each node keeps, and took a node's live heap from `jcmd GC.class_histogram`. One run each, at or just before `4889fd06`.
+
+| Nodes | After | Deltas, bytes | Base | Heap |
+|---|---|---|---|---|
+| 5 | 20,000 signups over HTTP | 42,871,915 | 4,190,397 | 24,974,736 |
+| 5 | 20,000 credentials | 16,444,085 | 3,465,127 | 14,857,920 |
+| 10 | 5 rotations of all keys | 122,913 | | |
+| 10 | 10 rotations of one | 68,970 | | |
+| 10 | 100 moves | 102,179 | | |
+
+[The manual](../docs/operating/sizing.md#the-directory-over-the-years) scales those to under a gigabyte in seven years, which is what such a node writes in four minutes. So we did not trim it.
+The heap is the nearer limit, and trimming the log would not lower that: it is the state, with each order's outcome for `audit`.
+
 ## Left
 
 The directory's log is not trimmed. Every node keeps all its deltas, and reads them once in the background after each start. A new member of the directory copies its whole log.
