@@ -1,12 +1,36 @@
-# An hour with an archive, and what it costs
+# An hour with an archive
 
-**The hour failed.** No answer was wrong, but a backlog filled two disks, and about 19 of 102 shards took no writes for the last 16 minutes.
-The causes that we found are mended, and the hour has not been run again.
+The first hour failed. The second, after the fixes, acknowledged every append on flat disks, and its archive verified. Only half of it was read back through the feed.
+[The cost of archiving](the-cost-of-archiving.md) has a page of its own.
 
-## The run
+## The second run
 
-`bench/years`: 15 one-core machines with 8 GiB disks took 6,250 appends a second, each read back, from Zipf tenants. The store was SeaweedFS 4.18 on three
-more machines. The build was `8dc049ae` with the changes through `09237c09`, and nothing else from between them.
+`bench/years` at `4889fd06`: 15 one-core machines with 8 GiB disks took 6,250 appends a second, each read back, from Zipf tenants on a six-core machine that stayed over a third idle.
+The store was SeaweedFS 4.18 on three more, and had first taken 55 GB as a trial.
+
+| Minutes | What happened | Data folder, MiB: median; most | Heap after a full collection, MiB | p99 of the median second, ms |
+|---|---|---|---|---|
+| 0 to 15 | A node and a zone are killed | grows to 4,976 | none yet | 69 to 74 |
+| 15 to 25 | Trimming begins. Keys rotate, and a node freezes. | 5,311; 5,618 | 148 to 179 | 75 to 76 |
+| 25 to 35 | A machine is lost, the store stops for 90 s, and a node is emptied | 5,373; 5,828 | 166 to 186 | 80 to 85 |
+| 35 to 45 | Shards move, and the store stops again | 5,385; 5,943 | 187 to 199 | 69 to 71 |
+| 45 to 60 | A zone is killed, keys rotate, and a node loses its snapshot | 5,356; 6,010 | 171 to 196 | 65 to 78 |
+
+The lost machine was not planned: its platform reported it gone in minute 24, with its logs, so we do not know why. We replaced it from its first bundle with `keys enrol`, and it was ready in minute 30.
+
+| | |
+|---|---|
+| Calls | All 22,503,445 appends were acknowledged, and as many token reads were right. The p99 was 104 ms, and 565 in the worst 5 s. The longest stall was 914 ms. |
+| Outages of the store | The median second's p99 was 48 ms while nothing could be archived, and about 110 just after. No node's lag passed 331 MiB. |
+| Heap | It rose by about 20 MiB between the first collections and minute 40, and no further under load. While the feed was read it was 154 to 228 MiB. The longest collection in the hour took 478 ms. |
+| `archive verify` | Passed: 22,971,744 events with the warm-up's, 49.3 GiB, in 428 s |
+| The feed | **Unfinished.** It had read 11,565,256 events, all right and in order, when our time on the machines ran out after 13 minutes. So no stream's count was checked. It shared a saturated store with `verify`, and ran at about 60 MB/s alone. Allow it 20 minutes. |
+| The emptied node | Ready about a minute after its start, under load |
+
+## The first run
+
+No answer was wrong, but a backlog filled two disks, and about 19 of 102 shards took no writes for the last 16 minutes.
+The load was the same. The build was `8dc049ae` with the changes through `09237c09`, and nothing else from between them.
 
 | Minutes | What happened | p99 of the median second, ms | Failed appends |
 |---|---|---|---|
@@ -34,25 +58,6 @@ more machines. The build was `8dc049ae` with the changes through `09237c09`, and
 | A follower that fills up alone takes no entry, and so learns of no certificate. | It is offered bases. That empties it in the simulator. **It did not empty the two real nodes,** which had by then used up their `reserve` and could write nothing. [That is mended since](full-disks.md). |
 | **Two members are full, and a third restarts.** Three members then hold every entry, and commit nothing. | [The full members stand aside](full-disks.md). |
 | The load's ids were not in order, since their hex had no fixed width. Seeking them took 18% of a node's CPU samples. | They are, unless `--random-ids` is given. |
-
-## The cost
-
-The target is 15% of capacity. We measured CPU at a fixed load, and **it misses.** Five one-core machines took 2,083 appends a second with reads, for 150 s after
-270 s of warm-up, at `449f9b94`. That is before members took turns. `local-retention` was 800 MiB.
-
-| Machines | | CPU an append, µs | Idle, % | p50 / p99, ms |
-|---|---|---|---|---|
-| First five | No archive | 619 | 43 | 23 / 51 |
-| | S3, two runs | 812; 771 | 28; 33 | 38 / 153; 33 / 123 |
-| Second five | No archive | 653 | 40 | 26 / 68 |
-| | S3 | 864 | 23 | 42 / 230 |
-| | S3, with random ids | 932 | 20 | 46 / 352 |
-
-That is 25 to 32% more CPU, and 8% more again for random ids. No call failed. In a profile, over a third of the archive's thread was in the AWS SDK, and the JIT was still
-busy, so a longer run may cost less. In the hour the machines were 24% idle while they archived, before any trim, and 30% while the store took nothing.
-
-Without an archive, `96d75ce9` left such machines 46% idle, and `48d06e0` 34 and 41%. Their CPU was 600 µs, against 682 and 595. The load machine was too small
-in those runs, so they say nothing of latency.
 
 ## Other figures
 
