@@ -80,5 +80,5 @@ The host was busier during the earlier of the runs on 32 cores.
 ## Wrong guesses
 
 - That buffers which stay in the cache would matter. Netty's allocator took less, and nothing else did.
-- That ticks, which stop the loop for about a millisecond 20 times a second, make the tail at 2,000 a second. We did not find what does.
+- That ticks, which stop the loop for about a millisecond 20 times a second, make the tail at 2,000 a second. We did not find what does, and it is 1 ms longer than the last release's.
 - That a hand-off between threads costs only a wake-up. A second thread for links costs each node 380 µs a flush.

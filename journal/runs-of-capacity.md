@@ -44,3 +44,40 @@ The floor's percentiles are those of its worst load machine.
 **What went wrong.** Two load machines missed BookKeeper's first warm-up, so that turn has no flat step at 40,000 and began colder. Its later turns have two such steps. In its second turn
 one load machine had not finished counting the stored events; every other count agreed. A turn of the release began late, and was stopped and run again. The floor's step at 90,000 left a report only once.
 The second turns of Hawser and the floor had a further step under the profiler, which is left out.
+
+## One 32-core machine
+
+The release with the floor, and then Hawser `491b9f46`, three times. Each run made a cluster with files in memory, and then one on disk, and ran the rows in this order.
+A step had up to 16 s of warm-up, and 6 or 8 measured (the floor 5 or 6). A wrapper ran the Java client's steps in a few JVMs, on two threads without reads and four with.
+The traces are those of `bench/traces FOLDER 20000 6`, on tenants of one shard each.
+
+A cell has the three runs: p50 / p99 of appends, in ms (the nodes' CPU, in µs an append). Bold is within the limit, for reads too. "Served" is in thousands a second.
+
+| Load | Hawser | `48d06e0` | Floor |
+|---|---|---|---|
+| In memory, no reads: 100,000, flat | **8.4 / 20 (122)**; **8.4 / 17 (125)**; 10 / 25 (136) | 12 / 25 (145); **9.2 / 18 (135)**; 11 / 28 (143) | **3.3 / 10 (55)**; **2.9 / 8.4 (52)**; **3.1 / 9.2 (54)** |
+| Skewed | **8.0 / 15 (117)**; **8.3 / 15 (121)**; **9.0 / 18 (129)** | 14 / 29 (140); **9.5 / 18 (134)**; **11 / 19 (138)** | |
+| In memory, with reads: 100,000, flat | **10 / 20 (160)**; **10 / 18 (161)**; 11 / 25 (163) | 23 / 47 (175); **12 / 21 (174)**; **11 / 21 (172)** | |
+| Skewed | **9.3 / 16 (154)**; **10 / 18 (157)**; 13 / 27 (159) | | |
+| 150,000, flat | served 87, with refusals; served 126; served 105, with refusals | | no report; 9.4 / 737 (43); 348 / 530 (44) |
+| On disk, with reads: HTTPS at 30,000, flat | **7.5 / 16 (558)**; **9.9 / 22 (552)**; **11 / 24 (556)** | 11 / 31 (598); **8.3 / 18 (613)**; **8.1 / 18 (604)** | |
+| HTTPS at 50,000 | served 31; served 47; 28 / 80 (374) | | |
+| 2,000 | **1.8 / 3.9**; **2.1 / 4.6**; **1.9 / 4.3** | **1.9 / 3.4**; **1.7 / 2.9**; **1.8 / 3.0** | not run; **2.4 / 4.7**; **2.4 / 6.7** |
+| A start after idleness | **3.9 / 7.6**; **4.4 / 8.0**; **4.4 / 9.4** | **5.3 / 11**; **5.0 / 9.6**; **5.1 / 11** | |
+| Large events among small | **4.0 / 7.3**; **4.4 / 8.3**; **4.6 / 9.7** | **5.8 / 11**; **4.9 / 7.6**; **5.2 / 8.3** | |
+| Scans | **4.0 / 6.7**; **4.3 / 7.2**; **4.5 / 8.8** | **5.5 / 10**; **5.0 / 7.6**; **5.1 / 7.7** | |
+| Races | **3.8 / 6.8**; **4.3 / 7.6**; **4.5 / 8.6** | **5.8 / 9.6**; **4.8 / 9.8**; **5.1 / 8.8** | |
+| A tenant that turns hot | **4.0 / 8.0**; 4.6 / 111, as the load fell 106 ms behind; **4.3 / 7.5** | **5.4 / 10**; **4.9 / 8.7**; **5.0 / 9.0** | |
+| 60,000, flat | **7.4 / 13 (198)**; 12 / 26 (219); 8.0 / 64 (202) | **10 / 20 (245)**; **7.2 / 13 (234)**; **7.3 / 14 (236)** | **3.4 / 6.8 (81)**; **3.2 / 7.4 (80)**; **4.1 / 8.4 (77)** |
+| Skewed | **7.2 / 14 (191)**; 13 / 287 (213); served 51, with refusals | **8.6 / 15 (245)**; **7.5 / 13 (242)**; **7.5 / 13 (243)** | |
+| 80,000, flat | served 36 and 35, with refusals; 13 / 25 (176) | | |
+| Skewed | served 45 and 60, with refusals; 12 / 67 (176) | | |
+| 100,000, flat | 12 / 63 (146); 34 / 60 (150); served 46, with refusals | | not run; **5.1 / 10 (48)**; **6.2 / 16 (48)** |
+
+- **An append takes 5 to 16% less CPU than in the release at 100,000,** and 2.2 to 2.5 times the floor's.
+- **At 60,000 on disk the release held the limit in every run, and Hawser in one.** The order was unfair to Hawser, which had first written 5 GB more over HTTPS. The host also kept
+  the machine's cores waiting for 9, 128 and 98 s in Hawser's runs, and 111, 12 and 35 in the release's. Each run collapsed at some rate and then served a higher one, which
+  suggests the disk's throttle. We did not record the disk's state, so **a regression is not ruled out.** On a fresh disk, a trial shortly before had 8.0 / 14 at 60,000, and then served 79,000 of 100,000.
+- **At 2,000 the p99 is about 1 ms worse than the release's** in every run. We have not found why.
+- **HTTPS at 50,000** held the limit once in a trial [with files in memory](links-cost.md#smaller-changes), and never here.
+- The release's first run reached our time limit before the floor's last two steps.
