@@ -216,3 +216,47 @@ The clients gave up on appends only around the outages of a majority. All ten di
 |---|---|
 | Seed 820317300069: a read is not answered within 30 s of the end | It is answered rightly after 36 s, while the store is slow. A node set no deadline on a read that waits for the archive. Since `aeff977d` it does, and the check is unchanged. |
 | Torture's seed 7: an append needs the archive, which the audit of a restore has unmounted | A flood had given that stream a UUID, so each shorter id might have been archived, as documented. With no append there was no lost token, and two more complaints followed. The audit's ids are now longer than any other. |
+
+## After roll calls, the directory's base and contested elections
+
+A model that wrote none of the code read the riskier commits since e7fde438, and ran two rounds with a recorder and a checker of its own.
+
+### What was found
+
+| Found by | | |
+|---|---|---|
+| Reading, then a test | A roll call showed the operator's pass to every node, and a node outside a shard then read it. Receipts showed a caller's pass to the directory's members. | [Fixed](relayed-passes.md), but for members of 48d06e0 at level 1. |
+| Hostile seeds 905000118 and 905400033, at 7212fd06 | A leader's `PassOver` at level 1 made an honest member save a fence, which closed its way back. | Fixed in fbe44cb9. |
+| The five machines, then three local nodes | While the archive's store was down, the Java client refused appends that needed no archive as `overloaded`. Those that waited for the store filled its backlog. With random ids in half of the streams, 483 were refused in 25 s. | FAULT3 |
+| Counting | No seed of 500 cut a log inside a run (`RunSplit`). | Open. Only `UncommittedRunsTest` does, and it passed with 100 seeds for each script. |
+
+No wrong answer was found by reading uncommitted runs, spoilt records, recycled memtables, the backfill of names, the directory's base and handover,
+grants for a replica set, retirement in one record, tunnels, `NativeEcdsa`, refusals of votes, or full members that give up their seats.
+
+### Tests that the code's authors had changed
+
+| Test | Verdict |
+|---|---|
+| `AppendBacklogTest` | Weaker. With its old assertions, 59 appends were refused after an overload had ended, and beside 5,000 held ones the other tenants got a tenth of the node. e1bbbbcd mended the client and put both back. |
+| `ReadYourWrites.checkFeed` | As strict for events. The old rule held until feeds were made to end before trailing control entries. All seven planted bugs of feeds are still caught. |
+| `RunsAreOfHistory`, and its planted bug | Rightly gone: that bug is now the design. `OneOrder` and `Durable` judge a cut run, but only in scripts. |
+| `BudgetTest`, `BalanceTest`, `HedgesTest`, `LingerTest` | The old bounds were right for rules that were changed on purpose, and the new are as narrow. A busy sender now gives a move 2.5% where `BudgetTest` required 6 to 14. |
+| `NodeChannelTest`, `TunnelTest`, `HttpsNetworkTest`, `PassTest`, `RollCallTest`, `StoredClusterTest` | As strict, or stricter. |
+| `SimulatedDisk` | No assertion changed. An unlimited disk's free space overflowed when it was added to. |
+| `LivenessFaultsTest`, `GivingWayTest`, `TrimmingTest`, `StandingAsideTest` | Their set-ups were wrong for some seeds. They assert what they did. |
+
+### The five machines
+
+Five two-core machines each ran a node of three clusters of 32 shards: one with one-core JVMs, one that archived to a stand-in for S3 and trimmed all it could, and one
+that 48d06e0 had founded, under both releases' clients. The recorder's machine also ran each cluster's added node.
+
+Half of the calls went through the Java client, a fifth through it to one node, and the rest over HTTPS. They were appends, conditional and repeated ones too, reads with and without tokens,
+listings, followed, paged and streamed feeds, groups, and calls with foreign or revoked keys. The checker compares each reply with the final log, and with all
+that any caller had seen before. It caught 30 of 30 doctored records. Its only false alarm was for calls pinned to the removed node, which the client rightly refuses.
+
+| Each round had | |
+|---|---|
+| Real power cuts | Of one node seven times, of two, of three, and of all five three times: with an emptied disk, with an emptied and an old one, and after an order to move |
+| Other faults | Two old disks alone, a pause of two, a partition, a one-way partition with the store down, and three full disks with a restart |
+| Orders | Two rotations and one of the authority, three revocations, a freeze, an added node, a rebalance and a removal. Power failed in a rotation, the rebalance and the removal. |
+| The upgrade | Node by node among those faults, with one node going back once, and then `cluster upgrade` |
