@@ -227,7 +227,7 @@ A model that wrote none of the code read the riskier commits since e7fde438, and
 |---|---|---|
 | Reading, then a test | A roll call showed the operator's pass to every node, and a node outside a shard then read it. Receipts showed a caller's pass to the directory's members. | [Fixed](relayed-passes.md), but for members of 48d06e0 at level 1. |
 | Hostile seeds 905000118 and 905400033, at 7212fd06 | A leader's `PassOver` at level 1 made an honest member save a fence, which closed its way back. | Fixed in fbe44cb9. |
-| The five machines, then three local nodes | While the archive's store was down, the Java client refused appends that needed no archive as `overloaded`. Those that waited for the store filled its backlog. With random ids in half of the streams, 483 were refused in 25 s. | FAULT3 |
+| The five machines, then three local nodes | While the archive's store was down, the Java client refused appends that needed no archive as `overloaded`. Those that waited for the store filled its backlog. With random ids in half of the streams, 483 were refused in 25 s. | Fixed in bb7a2d61. The five machines then refused none in that outage. |
 | Counting | No seed of 500 cut a log inside a run (`RunSplit`). | Open. Only `UncommittedRunsTest` does, and it passed with 100 seeds for each script. |
 
 No wrong answer was found by reading uncommitted runs, spoilt records, recycled memtables, the backfill of names, the directory's base and handover,
@@ -256,7 +256,36 @@ that any caller had seen before. It caught 30 of 30 doctored records. Its only f
 
 | Each round had | |
 |---|---|
-| Real power cuts | Of one node seven times, of two, of three, and of all five three times: with an emptied disk, with an emptied and an old one, and after an order to move |
-| Other faults | Two old disks alone, a pause of two, a partition, a one-way partition with the store down, and three full disks with a restart |
+| Real power cuts | Of one node seven times, of two, of three, and of all five three times: with an emptied disk, with an emptied and an old one, and with good disks, soon after the rebalance |
+| Other faults | Two old disks alone, a pause of two, a partition, a one-way partition with the store down, and up to three full disks with a restart |
 | Orders | Two rotations and one of the authority, three revocations, a freeze, an added node, a rebalance and a removal. Power failed in a rotation, the rebalance and the removal. |
 | The upgrade | Node by node among those faults, with one node going back once, and then `cluster upgrade` |
+
+### Results
+
+**Neither round had a wrong answer or a lost event.** Each run was made once.
+
+| | Round 1 | Round 2 |
+|---|---|---|
+| Commit | 765aaf19 | bb7a2d61 |
+| Records on the five machines; appends acknowledged | 1,296,825; 369,182 | 868,847; 234,939 |
+| From a majority's power cut to the last slow or failed append | 19 to 43 s | 20 to 31 s |
+| Torture on 8 cores: seeds | 910000101 to 06 | 930000101 to 04, 201, 202, 301 to 303 |
+| Runs that passed; their faults and minutes | 6 of 6; 89 in 13 | 9 of 9; 246 in 34 |
+| Simulator | 20,000 seeds from 901000000 at 7212fd06, of which the two above failed; 20,000 from 921000000 at 030aceb9 | 11,040 from 951000000 |
+
+Of the seeds, about 60% were plain, 15% had real clients, 15% a thief, 6% an archive and 4% a hostile member. Torture ran `quick`, `crashes` and `archive` in both rounds, and `moves` in the
+second. Seed 930000203 was stopped after 17 faults, before its audit. All 18 data folders verified after each round, and without an archive the members held equal counts of events.
+
+| Progress | What is known |
+|---|---|
+| Twice in round 2, a restarted member still did not count in one shard, 17 and 19 s after its start. The next fault of two nodes then stalled that shard for about 20 s. | Open. Only the cluster that trims had it. In one case the leader had stopped sending 25 entries short, as it does for a member that waits for a base. Not traced. |
+| A power cut of one node beside two full disks | Appends failed or were slow for 18 to 25 s, and went on while the disks were still full. One client refused 177 as `overloaded`. |
+| `crashes`, seed 930000201 | Shards stalled for 32 s after `kill-all`. The run took 415 s, against 223 in round 1 on another machine. Not traced. |
+| `moves`, seed 930000303 | It passed with stalls of up to 40 s and 22,792 client errors, as [a crowded machine](a-crowded-machine.md) does. |
+| The end of the authority's rotation, in round 1 | Java appends took up to about 4 s, while the recorder's machine was full. Not seen in round 2, at less load. |
+
+The fifteen JVMs shared ten cores and restarted together, so these times say little of a node that has its machine.
+
+Not covered: forged frames on real sockets, `frames-in-flight`, roll calls under faults, a real S3 server, a restore on separate machines, clock skew there, and a neighbour's share
+beyond torture's rule. `shards move` on the five machines met the blackout before it could give its order, so their shards moved only by the rebalance and the removal.
