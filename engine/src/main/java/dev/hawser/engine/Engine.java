@@ -69,7 +69,6 @@ public final class Engine {
     private final Flusher flusher;
     private final Linger linger;
     private final CatchUp catchUp;
-    private final ShardTable hosted;
     private final ShardSet shards;
     private final Balancer balancer;
     private final DirectoryFreshness freshness;
@@ -99,7 +98,7 @@ public final class Engine {
     public Engine(Settings settings, Signer signer, Directory directory, Store store, Platform platform,
             boolean firstBoot) {
         boot = platform.random().nextLong();
-        hosted = new ShardTable(directory.shardCount());
+        ShardTable hosted = new ShardTable(directory.shardCount());
         loop = new Loop(settings, platform, directory, store);
         Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
         failureDetector = new FailureDetector(loop, boot);
@@ -107,7 +106,7 @@ public final class Engine {
         linger = new Linger(settings, loop.now());
         Repairs repairs = new Repairs(loop, hosted, flusher);
         CopyMeter copyMeter = new CopyMeter(loop);
-        catchUp = new CatchUp(loop, flusher, repairs, copyMeter);
+        catchUp = new CatchUp(loop, hosted, flusher, repairs, copyMeter);
         Proposals proposals = new Proposals();
         shards = new ShardSet(loop, hosted, failureDetector,
                 new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
@@ -163,7 +162,7 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
-            catchUp.eachSecond(failureDetector.room(loop.self()), hosted);
+            catchUp.eachSecond(failureDetector.room(loop.self()));
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();

@@ -87,6 +87,7 @@ public final class CatchUp {
     }
 
     private final Loop loop;
+    private final ShardTable hosted;
     private final Flusher flusher;
     private final CopyMeter meter;
     private final CopyPace pace;
@@ -99,9 +100,10 @@ public final class CatchUp {
     private final List<Waiting> ahead = new ArrayList<>();
     private long queued;
 
-    public CatchUp(Loop loop, Flusher flusher, Repairs repairs, CopyMeter meter) {
+    public CatchUp(Loop loop, ShardTable hosted, Flusher flusher, Repairs repairs, CopyMeter meter) {
         this.meter = meter;
         this.loop = loop;
+        this.hosted = hosted;
         this.flusher = flusher;
         pace = new CopyPace(loop);
         reader = new CatchUpReader(loop, repairs);
@@ -137,7 +139,7 @@ public final class CatchUp {
         return next;
     }
 
-    public void eachSecond(double room, ShardTable hosted) {
+    public void eachSecond(double room) {
         pace.eachSecond(room, convoys.all(), hosted.all().stream()
                 .filter(shard -> shard.replica.log().configuration().isMoving())
                 .mapToInt(shard -> shard.id));

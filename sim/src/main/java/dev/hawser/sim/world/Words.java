@@ -37,7 +37,7 @@ public final class Words {
     }
 
     public static String of(Configuration configuration) {
-        String move = configuration.target() == configuration.generation()
+        String move = !configuration.isMoving()
                 ? ""
                 : (configuration.joint() ? " joint g" : " learners g") + configuration.target()
                         + configuration.incoming();

@@ -135,12 +135,12 @@ class BalanceTest {
             s.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(CORES, 0, 0.2)));
             boxes.load(20);
             long before = boxes.led(s.a);
-            throttle(s, s.a);
+            s.stutter(s.a, 15);
             assertEquals(before, boxes.led(s.a));
 
             s.e.reportLoad(() -> new MachineLoad(CORES, 0.9, 0));
             s.run(4 * SECOND);
-            throttle(s, s.a);
+            s.stutter(s.a, 15);
             assertEquals(0, boxes.led(s.a));
         });
     }
@@ -153,7 +153,7 @@ class BalanceTest {
             boxes.load(20);
             assertEquals(4, boxes.led(s.a));
             s.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(CORES, 0, 0.2)));
-            throttle(s, s.a);
+            s.stutter(s.a, 15);
             assertEquals(2, boxes.led(s.a));
         });
     }
@@ -170,15 +170,6 @@ class BalanceTest {
         });
     }
 
-    private static void throttle(Stage s, Machine node) {
-        for (int i = 0; i < 15; i++) {
-            node.boot().pause(true);
-            s.run(50 * MILLI);
-            node.boot().pause(false);
-            s.run(40 * MILLI);
-        }
-    }
-
     @Test
     void aNodeThatOnlyFollowsGivesNothingToABusyOneWhileOthersHaveRoom() {
         play(boxes -> {
@@ -188,12 +179,7 @@ class BalanceTest {
             boxes.load(20);
             List<Long> before = s.nodes.stream().map(boxes::led).toList();
             assertTrue(before.getFirst() > 1);
-            for (int i = 0; i < 15; i++) {
-                s.a.boot().pause(true);
-                s.run(50 * MILLI);
-                s.a.boot().pause(false);
-                s.run(40 * MILLI);
-            }
+            s.stutter(s.a, 15);
             assertEquals(0, boxes.led(s.a));
             IntStream.range(1, 4).forEach(i -> assertTrue(boxes.led(s.nodes.get(i)) <= before.get(i)));
         });

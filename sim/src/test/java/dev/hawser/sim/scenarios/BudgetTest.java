@@ -90,6 +90,16 @@ class BudgetTest {
         });
     }
 
+    /** Gives E's seat to F, and returns where the history ended then. */
+    private static long beginCopyWithNoIdleTime(Stage s, Machine f) {
+        s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(machine.equals(f) ? 1 : CORES, 0, 0)));
+        s.run(20 * SECOND);
+        long end = s.last(s.a).index();
+        s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+        s.within(100 * SECOND, "the copy begins", () -> hasCopied(s, f, 5));
+        return end;
+    }
+
     /** A longer history needs more than the least share to end in 20 s. */
     @ParameterizedTest
     @CsvSource({"2, 0.02, 0.04, 10", "12, 0.04, 0.07, 22"})
@@ -97,11 +107,7 @@ class BudgetTest {
             int seconds) {
         play(megabytes << 20, (s, traffic) -> {
             Machine f = s.nodes.get(5);
-            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(machine.equals(f) ? 1 : CORES, 0, 0)));
-            s.run(20 * SECOND);
-            long end = s.last(s.a).index();
-            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
-            s.within(100 * SECOND, "the copy begins", () -> hasCopied(s, f, 5));
+            long end = beginCopyWithNoIdleTime(s, f);
             long began = s.world.scheduler.now();
             long before = spent(s.a);
             s.within(seconds * SECOND, "F has the history", () -> hasCopied(s, f, end));
@@ -170,18 +176,11 @@ class BudgetTest {
     void aLeaderThatTakesACopyOverKeepsItsDeadline() {
         play(6 << 20, (s, traffic) -> {
             Machine f = s.nodes.get(5);
-            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(machine.equals(f) ? 1 : CORES, 0, 0)));
-            s.run(20 * SECOND);
-            long end = s.last(s.a).index();
-            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
-            s.within(100 * SECOND, "the copy begins", () -> hasCopied(s, f, 5));
+            long end = beginCopyWithNoIdleTime(s, f);
             Stage.Dam copy = s.dam(Message.Copy.class, f);
             s.run(20 * SECOND);
             for (int pauses = 0; pauses < 100 && !s.anyLeads(s.b, s.c, s.d, s.e); pauses++) {
-                s.a.boot().pause(true);
-                s.run(SECOND / 20);
-                s.a.boot().pause(false);
-                s.run(SECOND / 25);
+                s.stutter(s.a, 1);
             }
             assertTrue(s.anyLeads(s.b, s.c, s.d, s.e));
             copy.remove();

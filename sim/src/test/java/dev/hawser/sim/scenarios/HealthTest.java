@@ -143,12 +143,7 @@ class HealthTest {
             s.run(5 * SECOND);
             long elections = count(s, Counters.Kind.ELECTIONS_WON);
             // The simulator drops heartbeats to a paused node, so the pauses must not keep step with them.
-            for (int i = 0; i < 10; i++) {
-                s.a.boot().pause(true);
-                s.run(50 * MILLI);
-                s.a.boot().pause(false);
-                s.run(40 * MILLI);
-            }
+            s.stutter(s.a, 10);
             assertFalse(leadsAny(s.a));
             assertEquals(NodeHealth.PAUSES, health(s.b, s.a));
             assertTrue(logged(s.a, "health: follows only: its process keeps being paused"));

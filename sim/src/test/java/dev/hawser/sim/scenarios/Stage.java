@@ -246,6 +246,16 @@ final class Stage {
         return among.stream().filter(ready).findFirst().orElseThrow();
     }
 
+    /** Pauses the process for 50 ms in every 90, as a host that throttles it would. */
+    void stutter(Machine machine, int pauses) {
+        for (int i = 0; i < pauses; i++) {
+            machine.boot().pause(true);
+            run(50 * MILLI);
+            machine.boot().pause(false);
+            run(40 * MILLI);
+        }
+    }
+
     /** Cuts these off from all the others. */
     void isolate(Machine... side) {
         network.partition(List.of(side), allBut(side));

@@ -413,17 +413,23 @@ class TrimmingTest {
         });
     }
 
+    private static Machine shrinkAFollowersDiskInAnOutage(Stage s, Archivist archivist) {
+        archivist.setArchive();
+        s.recover();
+        s.world.archive.set(Fault.DOWN, 1);
+        Machine leader = s.leader(members(s));
+        Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+        small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
+        return small;
+    }
+
     /** The others keep all that they have, so nothing but its full disk makes the leader offer it a base. */
     @Test
     void aMemberThatFilledUpAloneEmptiesByItself() {
         Stage.play(THREE_OF_SIX, s -> {
             Archivist archivist = new Archivist(s.world, s.operator);
-            archivist.setArchive();
-            s.recover();
-            s.world.archive.set(Fault.DOWN, 1);
+            Machine small = shrinkAFollowersDiskInAnOutage(s, archivist);
             Machine leader = s.leader(members(s));
-            Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
-            small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
             for (int more = 20; more > 0; more -= isFull(small) ? 1 : 0) {
                 commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
@@ -443,12 +449,7 @@ class TrimmingTest {
     void aMemberThatCanWriteNothingEmptiesByItself(boolean restarts) {
         Stage.play(THREE_OF_SIX, s -> {
             Archivist archivist = new Archivist(s.world, s.operator);
-            archivist.setArchive();
-            s.recover();
-            s.world.archive.set(Fault.DOWN, 1);
-            Machine leader = s.leader(members(s));
-            Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
-            small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
+            Machine small = shrinkAFollowersDiskInAnOutage(s, archivist);
             while (!isFull(small)) {
                 commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
