@@ -176,15 +176,17 @@ class BudgetTest {
     void aLeaderThatTakesACopyOverKeepsItsDeadline() {
         play(6 << 20, (s, traffic) -> {
             Machine f = s.nodes.get(5);
-            long end = beginCopyWithNoIdleTime(s, f);
+            beginCopyWithNoIdleTime(s, f);
             Stage.Dam copy = s.dam(Message.Copy.class, f);
             s.run(20 * SECOND);
             for (int pauses = 0; pauses < 100 && !s.anyLeads(s.b, s.c, s.d, s.e); pauses++) {
                 s.stutter(s.a, 1);
             }
             assertTrue(s.anyLeads(s.b, s.c, s.d, s.e));
+            long end = s.last(s.b).index();
             copy.remove();
-            s.within(14 * SECOND, "F has the history", () -> hasCopied(s, f, end));
+            // A leader that began the time again would take 13 s.
+            s.within(11 * SECOND, "F has the history", () -> hasCopied(s, f, end));
             s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(1, 0.5, 0)));
             s.untilMoved(s.a, s.b, s.c, s.d, f);
         });
