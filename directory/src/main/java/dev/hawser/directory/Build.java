@@ -18,8 +18,10 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final int FIRST_LEVEL = 1;
     /** What came after format 2's release. */
     public static final int SECOND_LEVEL = 2;
+    /** What came after format 3's release. */
+    public static final int THIRD_LEVEL = 3;
     public static final Build CURRENT = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), SECOND_LEVEL,
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), THIRD_LEVEL,
             Map.of(DirectoryRecord.NamedOrder.class, SECOND_LEVEL, Change.SetFrozen.class, SECOND_LEVEL,
                     Change.SetAddresses.class, SECOND_LEVEL, Change.SetArchive.class, SECOND_LEVEL,
                     Change.BeginEra.class, SECOND_LEVEL));

@@ -158,7 +158,7 @@ class RelayedPassTest {
     private void startAtSecondLevel(int nodes) throws IOException {
         fill(TestCluster.start(folder, nodes, 1));
         Await.until("all are at the second level", () -> cluster.nodes().stream()
-                .allMatch(node -> node.engine().directory().level() == Build.SECOND_LEVEL));
+                .allMatch(node -> node.engine().directory().level() == Build.CURRENT.newestLevel()));
     }
 
     private void fill(TestCluster started) {

@@ -49,7 +49,7 @@ class RollCallTest {
         cluster = TestCluster.start(folder, NODES, 4);
         id = cluster.founded().genesis().cluster();
         Await.until("all are at the second level", () -> cluster.nodes().stream()
-                .allMatch(node -> node.engine().directory().level() == Build.SECOND_LEVEL));
+                .allMatch(node -> node.engine().directory().level() == Build.CURRENT.newestLevel()));
     }
 
     @AfterAll

@@ -63,7 +63,7 @@ class ProceduresTest {
                     () -> log.toString(StandardCharsets.UTF_8).contains("node 1 is down"));
             cluster.start(1);
             cluster.ok("node drain 3");
-            for (String line : List.of("node 1: starting at level 2", "MiB of disk free", "node 2: now using key 2",
+            for (String line : List.of("node 1: starting at level 3", "MiB of disk free", "node 2: now using key 2",
                     "began an election", "moving out", "node 3: holds 0 replicas")) {
                 cluster.await(line, () -> log.toString(StandardCharsets.UTF_8).contains(line));
             }

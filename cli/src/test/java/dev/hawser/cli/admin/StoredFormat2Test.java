@@ -23,7 +23,7 @@ class StoredFormat2Test extends StoredClusterTest {
             cluster.refused(line, "needs level 2");
         }
 
-        assertEquals(2, cluster.ok("cluster upgrade --json").json().get("level").asInt());
+        assertEquals(3, cluster.ok("cluster upgrade --json").json().get("level").asInt());
         cluster.stop(NODES);
         cluster.start(NODES);
         cluster.awaitAtRest();

@@ -18,7 +18,7 @@ class ProvisioningTest {
     void aSignupServiceRunsATenantsWholeLife(@TempDir Path folder) throws Exception {
         try (HttpCluster cluster = new HttpCluster(folder, 3, 2)) {
             Await.until("the level is raised", () -> cluster.nodes.nodes().stream()
-                    .allMatch(node -> node.engine().directory().level() == Build.SECOND_LEVEL));
+                    .allMatch(node -> node.engine().directory().level() == Build.CURRENT.newestLevel()));
             String signup = cluster.key(Access.PROVISIONER);
             String monitor = cluster.key(Access.MONITOR);
             String event = "{\"events\": [{\"data\": 1}]}";
