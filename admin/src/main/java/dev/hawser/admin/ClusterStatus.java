@@ -87,6 +87,18 @@ public final class ClusterStatus {
         return reports.values().stream().filter(NodeStatus::damaged).map(NodeStatus::node).toList();
     }
 
+    /** The directory's members that lack some of its history, if a node that answered has it all. */
+    public List<Integer> backfilling() {
+        return reports.values().stream().allMatch(NodeStatus::backfilling)
+                ? List.of()
+                : shard(Shards.DIRECTORY).members().stream().filter(this::isBackfilling).toList();
+    }
+
+    private boolean isBackfilling(int node) {
+        NodeStatus report = reports.get(node);
+        return report != null && report.backfilling();
+    }
+
     /** Whether most of the node's shard peers that answered have a working link to it. */
     boolean isHeardByPeers(int node) {
         List<NodeStatus> peers = topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
@@ -125,7 +137,9 @@ public final class ClusterStatus {
                 if (report == null) {
                     yield "down";
                 }
-                yield report.replicas().stream().allMatch(ReplicaStatus::isRecovered) ? "up" : "catching_up";
+                yield !report.backfilling() && report.replicas().stream().allMatch(ReplicaStatus::isRecovered)
+                        ? "up"
+                        : "catching_up";
             }
         };
     }
@@ -134,9 +148,19 @@ public final class ClusterStatus {
     public List<Integer> shardsNeeding(Set<Integer> nodes) {
         Set<Integer> uncounted = new HashSet<>(nodes);
         uncounted.addAll(damaged());
-        return shards.stream().filter(shard -> shard.electorates().stream()
+        return shards.stream().filter(shard -> (shard.electorates().stream()
                 .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(uncounted))
-                .map(ShardStatus::id).toList();
+                || (shard.id() == Shards.DIRECTORY && historyNeeds(nodes))).map(ShardStatus::id).toList();
+    }
+
+    /** Any node may be the last that has the directory's early deltas, until most of the directory's members do. */
+    private boolean historyNeeds(Set<Integer> nodes) {
+        Set<Integer> uncounted = new HashSet<>(backfilling());
+        if (uncounted.isEmpty() || nodes.stream().allMatch(this::isBackfilling)) {
+            return false;
+        }
+        uncounted.addAll(nodes);
+        return !shard(Shards.DIRECTORY).survivesWithout(uncounted);
     }
 
     /** The shards whose logs have yet to commit the retirement of an old key of one of these nodes. */

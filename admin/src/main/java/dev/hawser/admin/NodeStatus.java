@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  * @param fitness null if its release does not say
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer, or 0
  * @param archive null if its release does not say
+ * @param backfilling whether it has yet to find some of the directory's history from before its base
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
-        long copiedPerSecond, @Nullable NodeArchive archive) {
+        long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -51,7 +52,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         if (fitness != null) {
             fitness.write(out);
         }
-        return out.number(copiedPerSecond).optional(archive, NodeArchive::write).toBytes();
+        return out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -60,7 +61,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
                 in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
                 in.hasMore() && in.bool() ? NodeFitness.read(in) : null, in.hasMore() ? in.number() : 0,
-                in.hasMore() ? in.optional(NodeArchive::read) : null);
+                in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool());
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

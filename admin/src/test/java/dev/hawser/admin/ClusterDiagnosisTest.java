@@ -34,6 +34,7 @@ class ClusterDiagnosisTest {
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
     private final Set<Integer> damaged = new HashSet<>();
+    private final Set<Integer> backfilling = new HashSet<>();
     /** Running, and out of the reach of clients. */
     private final Set<Integer> blocked = new HashSet<>();
     private long copiedPerSecond;
@@ -66,7 +67,7 @@ class ClusterDiagnosisTest {
                     List.copyOf(down),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0),
-                    copiedPerSecond, null);
+                    copiedPerSecond, null, backfilling.contains(node.id()));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -84,6 +85,21 @@ class ClusterDiagnosisTest {
     void aHealthyClusterHasNoFindings() {
         assertEquals(List.of(), status().findings());
         assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void theLastHolderOfTheDirectorysHistoryIsNeeded() {
+        topology = topology(7, 8);
+        List<Integer> members = topology.placement(Shards.DIRECTORY).current();
+        int outsider = IntStream.rangeClosed(1, 7).filter(node -> !members.contains(node)).findFirst().orElseThrow();
+        backfilling.addAll(members.subList(0, 2));
+        assertEquals("catching_up", status().state(members.getFirst()));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(outsider)));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(members.getFirst())));
+        assertEquals(List.of(Shards.DIRECTORY), status().shardsNeeding(Set.of(members.getLast())));
+
+        backfilling.addAll(members);
+        assertEquals(List.of(Shards.DIRECTORY), status().shardsNeeding(Set.of(outsider)));
     }
 
     @Test

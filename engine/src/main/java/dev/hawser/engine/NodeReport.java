@@ -15,14 +15,15 @@ import java.util.List;
  * @param unreachable shard peers that this node and they do not both hear
  * @param diskTrouble empty if the disk is well
  * @param damaged whether some of its log is damaged, and not yet mended
+ * @param backfilling whether it has yet to find some of the directory's deltas from before its base
  * @param clientPortUnreachable whether most of those who probe this node's client port get no answer
  * @param alarms the most recent, oldest first
  * @param room its cores' idle share, less their stolen share
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
-        List<Integer> unreachable, String diskTrouble, boolean damaged, boolean clientPortUnreachable,
-        List<ReplicaReport> replicas,
+        List<Integer> unreachable, String diskTrouble, boolean damaged, boolean backfilling,
+        boolean clientPortUnreachable, List<ReplicaReport> replicas,
         List<Rejected> rejected,
         List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond) {
     /**

@@ -6,6 +6,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.engine.NodeReport.Rejected;
 import dev.hawser.engine.NodeReport.ReplicaReport;
 import dev.hawser.engine.directory.DirectoryReporter;
+import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
@@ -19,7 +20,7 @@ import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
 record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, RequestHandler requestHandler,
-        DirectoryReporter directoryReporter, CopyMeter copyMeter) {
+        DirectorySync sync, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
     NodeReport report(long boot, long keyRank) {
         List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
@@ -29,8 +30,8 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
                 .map(each -> new Rejected(each.getKey().sender(), each.getKey().reason(), each.getValue())).toList();
         return new NodeReport(loop.self(), boot, keyRank, loop.directory.version(), ready,
                 directoryReporter.unreachable(),
-                loop.store.trouble(), loop.store.hasDamage(), failureDetector.clientAccess().isUnreachable(), replicas,
-                rejected, loop.alarms(),
+                loop.store.trouble(), loop.store.hasDamage(), !sync.hasAllDeltas(),
+                failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
                 failureDetector.room(loop.self()), copyMeter.gainedPerSecond());
     }

@@ -16,6 +16,9 @@ import java.util.Objects;
  * out, so it must also end under a checkpoint that the trust root believes.
  */
 final class DirectoryAudit {
+    private static final String NOT_FETCHED = "missing. A new or emptied node fetches it from its peers: run the node"
+            + " until `hawser status` calls it up, and check again";
+
     private final Directory directory;
     private final Signers signers;
     /** The last index under a checkpoint that the trust root believes. */
@@ -37,7 +40,7 @@ final class DirectoryAudit {
         Rejection rejection = applied.rejection();
         if (rejection != null || delta.entries().getLast().index() > directory.version()) {
             throw ProofException.at(Shards.DIRECTORY, directory.version() + 1,
-                    rejection == null ? "missing" : "refused as " + rejection.code());
+                    rejection == null ? NOT_FETCHED : "refused as " + rejection.code());
         }
         if (applied.advanced()) {
             Checkpoint checkpoint = delta.checkpoint();

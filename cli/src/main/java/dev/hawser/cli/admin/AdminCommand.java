@@ -62,7 +62,8 @@ public abstract class AdminCommand extends HawserCommand {
     static String withoutMajority(ClusterStatus status, Set<Integer> nodes, List<Integer> needing) {
         Set<Integer> awaited = new TreeSet<>();
         needing.stream().map(status::shard).forEach(shard -> shard.electorates().stream().flatMap(List::stream)
-                .filter(node -> !nodes.contains(node) && !shard.isRecovered(node))
+                .filter(node -> !nodes.contains(node)
+                        && (!shard.isRecovered(node) || status.backfilling().contains(node)))
                 .forEach(awaited::add));
         return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no recovered majority"
                 + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")")

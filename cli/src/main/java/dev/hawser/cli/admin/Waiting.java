@@ -49,6 +49,11 @@ final class Waiting {
             List<Integer> left = shards.stream()
                     .filter(shard -> view.version() < index || awaits(view.topology().placement(shard), index))
                     .toList();
+            if (left.isEmpty() && shards.contains(Shards.DIRECTORY)
+                    && !outlast(deadline, admin::status).backfilling().isEmpty()) {
+                // Its history moves too, or those who left could not be removed.
+                left = List.of(Shards.DIRECTORY);
+            }
             if (left.isEmpty()) {
                 if (shards.contains(Shards.DIRECTORY)) {
                     ProfileFile.refreshRetirements(admin.secrets().profile(), admin, terminal);

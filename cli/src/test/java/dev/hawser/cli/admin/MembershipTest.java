@@ -74,9 +74,7 @@ class MembershipTest {
 
             cluster.start(4);
             cluster.ok("shards rebalance --measure 1");
-            cluster.await("the older deltas",
-                    () -> cluster.running(4).engine().store().directoryRecordCount() >= cluster
-                            .running(2).engine().store().directoryRecordCount());
+            cluster.awaitAtRest();
             cluster.stop(4);
             cluster.ok("verify --data " + cluster.bundle(4).resolve("data"));
         }

@@ -29,7 +29,7 @@ final class Backfill {
     /** The stored deltas have no gap up to this index. */
     private volatile long through;
     private boolean working;
-    private long askedAt;
+    private long askAt;
     private int turn;
 
     /** Before any delta is applied. */
@@ -40,7 +40,7 @@ final class Backfill {
         this.stored = stored;
         base = loop.directory.version();
         notes = loop.store.directoryRecordCount();
-        askedAt = loop.now();
+        askAt = loop.now();
     }
 
     /** From any thread. */
@@ -54,7 +54,7 @@ final class Backfill {
         }
         if (nextNote < notes) {
             scan();
-        } else if (loop.now() - askedAt > loop.timeouts.request()) {
+        } else if (loop.now() - askAt >= 0) {
             turn++;
             ask();
         }
@@ -96,7 +96,7 @@ final class Backfill {
     private void ask() {
         List<Integer> peers = failureDetector.peers(heartbeat -> heartbeat.directoryVersion() > through);
         if (!peers.isEmpty()) {
-            askedAt = loop.now();
+            askAt = loop.now() + loop.timeouts.request();
             flusher.send(peers.get(turn % peers.size()), new Message.Pull(through));
         }
     }

@@ -65,7 +65,7 @@ public final class DirectorySync {
     }
 
     /** Whether every delta from the genesis on is stored here. From any thread. */
-    boolean hasAllDeltas() {
+    public boolean hasAllDeltas() {
         return backfill.isDone();
     }
 

@@ -172,7 +172,7 @@ public final class AdminOperations {
                 report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
-                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()));
+                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling());
     }
 
     private Reply consent(Id128 order, int level) {

@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -50,6 +51,28 @@ class DirectoryFromBaseTest {
             s.a.start();
             assertEquals(s.world.history.directory().position(), directory(s.a).position());
         });
+    }
+
+    @Test
+    void aNodeSaysThatItLacksTheOlderDeltasAndAsksForThemAtOnce() {
+        Stage.play(THREE_OF_SIX, s -> {
+            grow(s, 32);
+            s.a.wipe();
+            s.isolate(s.a);
+            s.a.start();
+            assertTrue(isBackfilling(s, s.a));
+            s.world.network.heal();
+            s.a.kill();
+            s.a.start();
+            s.run(SECOND);
+            assertFalse(isBackfilling(s, s.a));
+        });
+    }
+
+    private static boolean isBackfilling(Stage s, Machine machine) {
+        var report = machine.boot().engine().report();
+        s.until("it reports", report::isDone);
+        return report.join().backfilling();
     }
 
     /** If every data folder were that old, the base would be of a history that no member has. */
