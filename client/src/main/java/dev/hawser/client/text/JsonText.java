@@ -39,32 +39,16 @@ public final class JsonText {
         private final JsonFactory factory;
 
         public Parsers(int levelsAboveData) {
-            // The size of the input bounds every token.
-            factory = JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION)
-                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            // Callers choose the keys, and a table of them refuses or crawls when many hash alike. The size of the input
+            // bounds every token.
+            factory = JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH + levelsAboveData)
                             .maxNameLength(Integer.MAX_VALUE).maxNumberLength(Integer.MAX_VALUE).build())
                     .build();
         }
 
-        /** The bytes must be known to be UTF-8: Jackson lets overlong forms through. */
-        public JsonParser of(byte[] bytes, int start) throws IOException {
-            // A factory remembers the keys that its parsers saw. Callers choose those, so each parser gets its own.
-            return factory.copy().createParser(bytes, start, bytes.length - start);
-        }
-
-        /** The place and the cause of a failure to parse these bytes, in a user's words after {@code lead}. */
-        public String explain(byte[] bytes, int start, JsonProcessingException failure, String lead) {
-            // The parser of bytes takes a stray character for bad UTF-8, and counts columns in bytes.
-            try (JsonParser parser = factory.copy()
-                    .createParser(new String(bytes, start, bytes.length - start, StandardCharsets.UTF_8))) {
-                skipOneValue(parser);
-                return describe(failure, lead);
-            } catch (JsonProcessingException again) {
-                return describe(again, lead);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        public JsonParser of(String text) throws IOException {
+            return factory.createParser(text.toCharArray());
         }
     }
 
@@ -78,10 +62,10 @@ public final class JsonText {
         if (notText != null) {
             return "it is " + notText;
         }
-        try (JsonParser parser = DATA.of(data, 0)) {
+        try (JsonParser parser = DATA.of(new String(data, StandardCharsets.UTF_8))) {
             return skipOneValue(parser) ? null : "it is empty";
         } catch (JsonProcessingException e) {
-            return DATA.explain(data, 0, e, "");
+            return explain(e, "");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -123,7 +107,8 @@ public final class JsonText {
         return location == null ? "" : "line " + location.getLineNr() + ", column " + location.getColumnNr() + ": ";
     }
 
-    private static String describe(JsonProcessingException failure, String lead) {
+    /** The place and the cause of a failure to parse, in a user's words after {@code lead}. */
+    public static String explain(JsonProcessingException failure, String lead) {
         String cause = failure.getOriginalMessage();
         for (Map.Entry<Pattern, String> wording : WORDINGS) {
             Matcher matcher = wording.getKey().matcher(cause);

@@ -10,8 +10,8 @@ import dev.hawser.client.text.JsonText;
 import dev.hawser.client.text.NotText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads a JSON request body strictly. Each refusal gives the line, the column and the cause. */
 final class BodyReader {
     /** Data is inside the body, its events and one event. */
-    private static final JsonText.Parsers PARSERS = new JsonText.Parsers(3);
+    private static final JsonText.Parsers BODIES = new JsonText.Parsers(3);
+    private static final JsonText.Parsers LINES = new JsonText.Parsers(1);
 
     interface Shape<T> {
         T read(BodyReader body) throws IOException;
@@ -57,29 +58,33 @@ final class BodyReader {
         }
     }
 
-    private final byte[] bytes;
-    private final int start;
+    private final String text;
     private final JsonParser parser;
 
-    private BodyReader(byte[] bytes, int start, JsonParser parser) {
-        this.bytes = bytes;
-        this.start = start;
+    private BodyReader(String text, JsonParser parser) {
+        this.text = text;
         this.parser = parser;
     }
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
-        return read("the body", bytes, shape);
+        return read(BODIES, "the body", bytes, shape);
+    }
+
+    /** For a line of an import, which is one event. */
+    static <T> T readLine(byte[] bytes, Shape<T> shape) {
+        return read(LINES, "the line", bytes, shape);
     }
 
     /** {@code whole} is what a refusal calls the bytes. */
-    static <T> T read(String whole, byte[] bytes, Shape<T> shape) {
+    private static <T> T read(JsonText.Parsers parsers, String whole, byte[] bytes, Shape<T> shape) {
         String notText = NotText.problem(bytes);
         if (notText != null) {
             throw Problem.badRequest(whole + " is " + notText);
         }
         int start = ByteOrderMark.end(bytes);
-        try (JsonParser parser = PARSERS.of(bytes, start)) {
-            BodyReader body = new BodyReader(bytes, start, parser);
+        String text = new String(bytes, start, bytes.length - start, StandardCharsets.UTF_8);
+        try (JsonParser parser = parsers.of(text)) {
+            BodyReader body = new BodyReader(text, parser);
             if (parser.nextToken() == null) {
                 throw Problem.badRequest(whole + " is empty; send a JSON object");
             }
@@ -89,7 +94,7 @@ final class BodyReader {
             }
             return value;
         } catch (JsonProcessingException e) {
-            throw Problem.badRequest(PARSERS.explain(bytes, start, e, whole + " is not valid JSON: "));
+            throw Problem.badRequest(JsonText.explain(e, whole + " is not valid JSON: "));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -149,9 +154,9 @@ final class BodyReader {
 
     /** The current value, exactly as it was sent. */
     byte[] rawValue() throws IOException {
-        int from = (int) parser.currentTokenLocation().getByteOffset();
+        int from = (int) parser.currentTokenLocation().getCharOffset();
         parser.skipChildren().finishToken();
-        return Arrays.copyOfRange(bytes, start + from, start + (int) parser.currentLocation().getByteOffset());
+        return text.substring(from, (int) parser.currentLocation().getCharOffset()).getBytes(StandardCharsets.UTF_8);
     }
 
     /** As {@link #rawValue}, for one that must be an object. */

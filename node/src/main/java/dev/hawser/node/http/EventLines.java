@@ -103,7 +103,7 @@ public final class EventLines {
                     advised("the line is longer than " + Lines.LONGEST_BYTES + " bytes", line.bytes), true);
         }
         try {
-            return BodyReader.read("the line", line.bytes, body -> read(line.number, body));
+            return BodyReader.readLine(line.bytes, body -> read(line.number, body));
         } catch (Problem bad) {
             return new Bad(line.number,
                     advised(String.valueOf(bad.getMessage()).replaceFirst("^line 1, ", ""), line.bytes),

@@ -11,8 +11,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.text.JsonText;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +38,30 @@ class AppendBodyTest {
             Event event = parse(frame.formatted(value)).events().getFirst();
             assertEquals(value, event.text());
             assertTrue(isShownAsJson(event.data()));
+        }
+    }
+
+    /** A table of keys draws a new seed for each parse, so one that overflows need not do so every time. */
+    @ParameterizedTest
+    @ValueSource(strings = {"INV-2026-ACME-0000%d%d%d%d", "storage_gb_h/00%d/00%d/00%d/00%d"})
+    void keysThatHashAlikeAreAlwaysJson(String key) {
+        String value = IntStream.range(0, 10_000)
+                .mapToObj(i -> '"' + key.formatted(i / 1000, i / 100 % 10, i / 10 % 10, i % 10) + "\":1")
+                .collect(Collectors.joining(",", "{", "}"));
+        for (int i = 0; i < 30; i++) {
+            assertTrue(isShownAsJson(parse("{\"events\":[{\"data\":" + value + "}]}").events().getFirst().data()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"data\":[%s]", "\"data\":1,\"metadata\":{\"a\":%s}"})
+    void anImportNestsAsDeepAsAnAppend(String fields) throws IOException {
+        for (int depth : List.of(JsonText.MAX_DEPTH, JsonText.MAX_DEPTH + 1)) {
+            String line = "{\"tenant\":1,\"stream\":1,\"id\":1,"
+                    + fields.formatted("[".repeat(depth - 1) + "]".repeat(depth - 1)) + "}";
+            EventLines.Line read = new EventLines(new Lines(line.getBytes(UTF_8)), List.of(), "", Runnable::run).next();
+            assertEquals(depth > JsonText.MAX_DEPTH,
+                    read instanceof EventLines.Bad bad && bad.cause().contains("at most 1000 levels"));
         }
     }
 
