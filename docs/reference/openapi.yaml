@@ -616,6 +616,11 @@ components:
       additionalProperties: false
       properties:
         name: {$ref: '#/components/schemas/Name'}
+        request_id:
+          type: string
+          minLength: 16
+          maxLength: 256
+          description: Random for each signup. A repeat of the request that made the tenant then gets another key to it.
         shards: {type: integer, minimum: 1, maximum: 256, default: 1}
         quota: {type: integer, format: int64, minimum: 0, default: 0}
     Tenant:
@@ -656,8 +661,8 @@ components:
         code:
           type: string
           enum: [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
-                 id_conflict, frozen, refused, lost_in_restore, too_large, overloaded, unavailable, behind, disk_full,
-                 outcome_unknown]
+                 id_conflict, frozen, refused, lost_in_restore, too_large, not_created, overloaded, unavailable, behind,
+                 disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
         line: {type: integer, description: The line at which an import stopped.}

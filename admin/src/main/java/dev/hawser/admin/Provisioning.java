@@ -13,7 +13,9 @@ import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ public final class Provisioning {
     private static final long LARGEST_QUOTA = 1L << 40;
     /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
     private static final int TENANTS_PER_ORDER = 1000;
+    private static final int SHORTEST_REQUEST_ID = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final HawserClient client;
@@ -69,15 +72,23 @@ public final class Provisioning {
 
     /** Orders that only the client's key signs. */
     public static Orders asProvisioner(HawserClient client, Evidence evidence) {
-        return changes -> {
-            BearerKey key = BearerKey.parse(client.key());
-            if (key == null) {
-                throw Calls.failure(ErrorCode.UNAUTHENTICATED, "the key is damaged");
-            }
-            SignedCommand command = new SignedCommand(new Id128(key.hash().high(), RANDOM.nextLong()), "", 0,
-                    List.copyOf(changes));
-            return evidence.submit(command.id(), command.sign(Hash.parse(client.cluster()), key.key()));
-        };
+        return changes -> order(client, evidence, RANDOM.nextLong(), changes);
+    }
+
+    /** The directory applies one order of each {@code number}, and gives every later one the outcome of that. */
+    private static Outcome order(HawserClient client, Evidence evidence, long number, List<? extends Change> changes)
+            throws InterruptedException {
+        BearerKey key = keyOf(client);
+        SignedCommand command = new SignedCommand(new Id128(key.hash().high(), number), "", 0, List.copyOf(changes));
+        return evidence.submit(command.id(), command.sign(Hash.parse(client.cluster()), key.key()));
+    }
+
+    private static BearerKey keyOf(HawserClient client) {
+        BearerKey key = BearerKey.parse(client.key());
+        if (key == null) {
+            throw Calls.failure(ErrorCode.UNAUTHENTICATED, "the key is damaged");
+        }
+        return key;
     }
 
     /** Why a new tenant should not have this name, or null. It cannot be deleted or renamed. */
@@ -87,9 +98,34 @@ public final class Provisioning {
                 : "the tenant name begins or ends with a blank or a line break";
     }
 
-    /** On one shard, with no quota. */
+    /** On one shard, with no quota. A second try cannot tell whether a name that is taken was taken by the first. */
     public NewTenant createTenant(String name) throws InterruptedException {
         return createTenants(List.of(new TenantSpec(name, 1, 0))).getFirst();
+    }
+
+    /**
+     * A creation that is safe to repeat, for a provisioner. If a call with the same key, tenant and {@code requestId} made
+     * the tenant, this gives another key to it. So a name that is refused as taken is not this signup's.
+     *
+     * @param requestId random for each signup, such as a UUID, and at least 16 characters
+     */
+    public NewTenant createTenant(TenantSpec tenant, String requestId) throws InterruptedException {
+        check(tenant);
+        requireSound(requestId.length() < SHORTEST_REQUEST_ID
+                ? "a request id has at least " + SHORTEST_REQUEST_ID + " characters; draw a UUID for each signup"
+                : Limits.nameProblem("request id", requestId));
+        // The secret keeps whoever chooses names and ids from finding two that have the same number.
+        byte[] secret = keyOf(client).key().seed();
+        long number = Id128.of(Sha256.of(Domain.SIGNUP.begin().bytes(secret).string(requestId).string(tenant.name())
+                .number(tenant.width()).number(tenant.bytesPerSecond()))).high();
+        BearerKey key = new BearerKey(Passes.newKey(RANDOM));
+        List<Change> changes = creation(tenant, key);
+        Outcome outcome = accepted(order(client, evidence, number, changes));
+        // The outcome may be of an earlier call's order, which had another key.
+        return new NewTenant(tenant.name(), shards(outcome.firstShard(), tenant),
+                outcome.summary().endsWith(changes.getLast().summary())
+                        ? key.text(outcome.index())
+                        : createCredential(Access.READ_WRITE, List.of(tenant.name()), "").key());
     }
 
     public List<NewTenant> createTenants(List<TenantSpec> tenants) throws InterruptedException {
@@ -100,39 +136,47 @@ public final class Provisioning {
 
     /** Creates tenants, a thousand to an order. {@code created} gets each thousand once it has committed. */
     public void createTenants(List<TenantSpec> tenants, Consumer<List<NewTenant>> created) throws InterruptedException {
-        for (TenantSpec tenant : tenants) {
-            requireSound(nameProblem(tenant.name()));
-            requireSound(quotaProblem(tenant.bytesPerSecond()));
-            requireSound(tenant.width() >= 1 && tenant.width() <= Limits.TENANT_SHARDS
-                    ? null
-                    : "a tenant has from 1 to " + Limits.TENANT_SHARDS + " shards");
-        }
+        tenants.forEach(Provisioning::check);
         for (int from = 0; from < tenants.size(); from += TENANTS_PER_ORDER) {
             created.accept(createAtOnce(tenants.subList(from, Math.min(tenants.size(), from + TENANTS_PER_ORDER))));
         }
+    }
+
+    private static void check(TenantSpec tenant) {
+        requireSound(nameProblem(tenant.name()));
+        requireSound(quotaProblem(tenant.bytesPerSecond()));
+        requireSound(tenant.width() >= 1 && tenant.width() <= Limits.TENANT_SHARDS
+                ? null
+                : "a tenant has from 1 to " + Limits.TENANT_SHARDS + " shards");
     }
 
     private List<NewTenant> createAtOnce(List<TenantSpec> batch) throws InterruptedException {
         List<BearerKey> keys = batch.stream().map(_ -> new BearerKey(Passes.newKey(RANDOM))).toList();
         List<Change> changes = new ArrayList<>();
         for (int i = 0; i < batch.size(); i++) {
-            TenantSpec tenant = batch.get(i);
-            changes.add(new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(),
-                    tenant.bytesPerSecond()));
-            changes.add(new Change.IssueCredential(
-                    Credential.of(keys.get(i).hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
+            changes.addAll(creation(batch.get(i), keys.get(i)));
         }
         Outcome outcome = carryOut(changes);
-        // A majority of the members that it names has just answered.
-        int shardCount = Objects.requireNonNull(client.provenMap()).shardCount();
         int first = outcome.firstShard();
         List<NewTenant> made = new ArrayList<>();
         for (int i = 0; i < batch.size(); i++) {
-            ShardRange shards = new ShardRange(first, batch.get(i).width(), shardCount);
-            made.add(new NewTenant(batch.get(i).name(), shards, keys.get(i).text(outcome.index())));
-            first = (first + shards.width()) % shardCount;
+            made.add(
+                    new NewTenant(batch.get(i).name(), shards(first, batch.get(i)), keys.get(i).text(outcome.index())));
+            first += batch.get(i).width();
         }
         return made;
+    }
+
+    private static List<Change> creation(TenantSpec tenant, BearerKey key) {
+        return List.of(
+                new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(), tenant.bytesPerSecond()),
+                new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
+    }
+
+    private ShardRange shards(int first, TenantSpec tenant) {
+        // A majority of the members that it names has just answered.
+        int shardCount = Objects.requireNonNull(client.provenMap()).shardCount();
+        return new ShardRange(first % shardCount, tenant.width(), shardCount);
     }
 
     /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */
@@ -192,7 +236,10 @@ public final class Provisioning {
     }
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
-        Outcome outcome = orders.give(changes);
+        return accepted(orders.give(changes));
+    }
+
+    private static Outcome accepted(Outcome outcome) {
         if (outcome.refusal() != null) {
             throw new CommandRefusedException(outcome.refusal());
         }

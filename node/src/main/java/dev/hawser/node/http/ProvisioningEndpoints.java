@@ -13,6 +13,7 @@ import dev.hawser.pools.Resource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A provisioner's orders. This node signs each with the caller's key, and every node checks that for itself. */
 final class ProvisioningEndpoints {
@@ -25,6 +26,8 @@ final class ProvisioningEndpoints {
         String name = "";
         String access = "read_write";
         String label = "";
+        @Nullable
+        String requestId;
         long shards = 1;
         long quota = -1;
     }
@@ -54,9 +57,7 @@ final class ProvisioningEndpoints {
     }
 
     private static Response createTenant(HttpCall call, Provisioning provisioning) throws InterruptedException {
-        Fields body = read(call, "name", "shards", "quota");
-        Provisioning.NewTenant made = provisioning.createTenants(List.of(new Provisioning.TenantSpec(body.name,
-                Math.clamp(body.shards, 0, Integer.MAX_VALUE), Math.max(0, body.quota)))).getFirst();
+        Provisioning.NewTenant made = create(read(call, "name", "shards", "quota", "request_id"), provisioning);
         return Response.json(201, JsonWriting.object(256, json -> {
             json.writeStringField("tenant", made.tenant());
             json.writeFieldName("shards");
@@ -65,6 +66,21 @@ final class ProvisioningEndpoints {
             json.writeStringField("credential", HexFormat.of().toHexDigits(Provisioning.credentialId(made.key())));
             json.writeStringField("key", made.key());
         }));
+    }
+
+    private static Provisioning.NewTenant create(Fields body, Provisioning provisioning) throws InterruptedException {
+        var tenant = new Provisioning.TenantSpec(body.name, Math.clamp(body.shards, 0, Integer.MAX_VALUE),
+                Math.max(0, body.quota));
+        try {
+            return body.requestId == null
+                    ? provisioning.createTenants(List.of(tenant)).getFirst()
+                    : provisioning.createTenant(tenant, body.requestId);
+        } catch (CommandRefusedException refusal) {
+            // Not 409, which an earlier manual told callers to take for their own first try, and to make a key.
+            throw new Problem(422, "not_created",
+                    refusal.getMessage()
+                            + ". A tenant of this name may be another customer's, so give this one no key to it");
+        }
     }
 
     private static Response createKey(HttpCall call, Provisioning provisioning) throws InterruptedException {
@@ -120,6 +136,7 @@ final class ProvisioningEndpoints {
                     case "name" -> read.name = body.string(field);
                     case "access" -> read.access = body.string(field);
                     case "label" -> read.label = body.string(field);
+                    case "request_id" -> read.requestId = body.string(field);
                     case "shards" -> read.shards = body.count(field);
                     default -> read.quota = body.count(field);
                 }

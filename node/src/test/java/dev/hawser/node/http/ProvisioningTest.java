@@ -28,7 +28,7 @@ class ProvisioningTest {
             assertEquals(201, made.status(), made.body());
             String key = made.text("key");
             assertEquals(201, cluster.post(2, key, events, event).status());
-            assertEquals("409 refused", cluster.post(2, signup, "/v1/tenants", "{\"name\": \"acme\"}").problem());
+            assertEquals("422 not_created", cluster.post(2, signup, "/v1/tenants", "{\"name\": \"acme\"}").problem());
             assertEquals("400 bad_request", cluster.post(2, signup, "/v1/tenants", "{\"name\": \"a \"}").problem());
             assertEquals("403 forbidden", cluster.post(2, signup, "/v1/tenants/other/freeze", "").problem());
             for (String other : List.of(key, monitor, cluster.nodes.admin().key())) {

@@ -45,6 +45,7 @@ public enum Domain {
     ROLL_CALL("hw2.roll-call"),
     ROLL_QUESTION("hw2.roll-question"),
     TENANT_ID("hw2.tenant-id"),
+    SIGNUP("hw2.signup"),
     WARRANT("hw2.warrant"),
     CHECKED("hw1.checked");
     // @formatter:on
