@@ -241,7 +241,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         int length = content.readableBytes();
         reservation.resize(Resource.BULK_READS, 0);
         boolean fits = reservation.resize(Resource.BYTES, length > SHORT_REPLY_BYTES ? length : 0);
-        boolean keepAlive = HttpUtil.isKeepAlive(request) && !KeyWear.isWorn(context.channel());
+        // A write of unknown outcome may yet commit, and would then follow those that were pipelined behind it.
+        boolean keepAlive = HttpUtil.isKeepAlive(request) && !KeyWear.isWorn(context.channel())
+                && response.status() != ErrorCode.OUTCOME_UNKNOWN.httpStatus();
         HttpResponse message;
         if (fits || HttpApi.writes(request)) {
             message = whole(response, content, keepAlive);
@@ -252,12 +254,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         allow(api.limits().transfer());
         context.writeAndFlush(message).addListener(written -> {
             reservation.close();
-            if (!keepAlive || !written.isSuccess()) {
+            if (!written.isSuccess() || (!keepAlive && waiting.isEmpty())) {
                 close();
                 return;
             }
-            allow(api.limits().idle());
-            phase = Phase.READING;
+            allow(keepAlive ? api.limits().idle() : LINGER);
+            phase = keepAlive ? Phase.READING : Phase.DISCARDING;
             if (!waiting.isEmpty()) {
                 // Through the loop's queue, so that a pipelining caller neither deepens the stack nor hogs the thread.
                 context.executor().execute(this::drain);
@@ -300,10 +302,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         reservation.close();
         allow(LINGER);
         HttpRequest request = head;
-        Response refusal = request != null && EventStream.isAskedFor(request.headers())
-                ? EventStream.refuse(request.headers(), problem)
-                : problem.response();
-        var _ = context.writeAndFlush(whole(refusal, false));
+        var _ = context
+                .writeAndFlush(whole(request == null ? problem.response() : api.refuse(request, problem), false));
     }
 
     private HttpResponse whole(Response response, boolean keepAlive) {

@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,11 @@ final class Endpoints {
     /** Refuses by throwing a {@link Problem}, or by failing with one. */
     interface Endpoint {
         CompletableFuture<Response> serve(HttpCall call);
+
+        /** How a caller is told of a refusal, whether that came from {@link #serve} or before it. */
+        default Response refuse(HttpHeaders request, Problem problem) {
+            return problem.response();
+        }
     }
 
     private record Route(String method, String template, List<String> segments, Endpoint endpoint) {

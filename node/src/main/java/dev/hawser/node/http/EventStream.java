@@ -68,9 +68,13 @@ final class EventStream implements Response.Chunks {
         return Stream.of(text(": reconnect: "), refusal.body(), text("\n\n")).flatMap(List::stream).toList();
     }
 
-    /** @param end where a feed that began at its end began, so that a reader who reconnects at once misses nothing */
+    /**
+     * @param end where a feed that began at its end began, so that a reader who reconnects at once misses nothing. Some
+     *     readers drop the id of a message that has no data line. Its name keeps it from those that listen for events.
+     */
     Response response(@Nullable String end) {
-        return new Response(200, TYPE, text(": following\n" + (end == null ? "" : "id: " + end + "\n") + "\n"),
+        return new Response(200, TYPE,
+                text(": following\n" + (end == null ? "" : "event: start\nid: " + end + "\ndata:\n") + "\n"),
                 Map.of("x-accel-buffering", "no"), this);
     }
 

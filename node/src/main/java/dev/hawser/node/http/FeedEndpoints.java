@@ -5,6 +5,7 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.pools.Resource;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,19 +25,22 @@ final class FeedEndpoints {
         this.limits = limits;
     }
 
-    CompletableFuture<Response> ofAllTenants(HttpCall call) {
-        return serve(call, FeedScope.ofAllTenants());
+    /** The endpoint of whichever feed a call's path names. */
+    Endpoints.Endpoint of(Function<HttpCall, FeedScope> scope) {
+        return new Endpoints.Endpoint() {
+            @Override
+            public CompletableFuture<Response> serve(HttpCall call) {
+                return read(call, scope.apply(call));
+            }
+
+            @Override
+            public Response refuse(HttpHeaders request, Problem problem) {
+                return EventStream.isAskedFor(request) ? EventStream.refuse(request, problem) : problem.response();
+            }
+        };
     }
 
-    CompletableFuture<Response> ofTenant(HttpCall call) {
-        return serve(call, FeedScope.ofTenant(call.tenant()));
-    }
-
-    CompletableFuture<Response> ofStream(HttpCall call) {
-        return serve(call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
-    }
-
-    private CompletableFuture<Response> serve(HttpCall call, FeedScope whole) {
+    private CompletableFuture<Response> read(HttpCall call, FeedScope whole) {
         FeedScope scope = whole.withTypes(call.target().types().toArray(String[]::new));
         String key = call.key();
         call.target().allow("cursor", "limit", "accept_loss", "start", "type");
@@ -53,17 +57,11 @@ final class FeedEndpoints {
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
         String lastSeen = call.headers().get(EventStream.LAST_ID, "");
-        CompletableFuture<Response> opened;
-        try {
-            call.reserve(Resource.STREAMS, 1);
-            String known = lastSeen.isEmpty() ? cursor : lastSeen;
-            opened = from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
-                    follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk)
-                            .response(known == null ? start : null)));
-        } catch (Problem refusal) {
-            opened = CompletableFuture.failedFuture(refusal);
-        }
-        return opened.exceptionally(error -> EventStream.refuse(call.headers(), Problem.from(error, false)));
+        call.reserve(Resource.STREAMS, 1);
+        String known = lastSeen.isEmpty() ? cursor : lastSeen;
+        return from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
+                follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk)
+                        .response(known == null ? start : null)));
     }
 
     /** Reads from the cursor, or from the cut if a restore lost its place and the caller accepts that. */

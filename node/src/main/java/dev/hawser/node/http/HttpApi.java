@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
@@ -57,9 +58,10 @@ final class HttpApi {
                 .add("GET", STREAM + "/receipt", streams::receipt)
                 .add("GET", TENANT + "/streams", streams::list)
                 .add("POST", "/v1/import", new ImportEndpoint(backend))
-                .add("GET", STREAM + "/feed", feeds::ofStream)
-                .add("GET", TENANT + "/feed", feeds::ofTenant)
-                .add("GET", "/v1/feed", feeds::ofAllTenants)
+                .add("GET", STREAM + "/feed",
+                        feeds.of(call -> FeedScope.ofStream(call.tenant(), call.name("stream name", 4))))
+                .add("GET", TENANT + "/feed", feeds.of(call -> FeedScope.ofTenant(call.tenant())))
+                .add("GET", "/v1/feed", feeds.of(_ -> FeedScope.ofAllTenants()))
                 .add("GET", TENANT + "/positions/{name}", positions::load)
                 .add("PUT", TENANT + "/positions/{name}", positions::save)
                 .add("DELETE", TENANT + "/positions/{name}", positions::delete)
@@ -77,11 +79,12 @@ final class HttpApi {
         lobby.enter(channel);
         Connection connection = new Connection(this, buffers.open(channel), LoopShare.join(channel,
                 channel.remoteAddress() instanceof InetSocketAddress host ? host.getAddress() : Payer.STRANGERS));
+        // A connection reads no further while a request waits, and pays for those that do, so any number may be pipelined.
         channel.pipeline().addLast(connection.decoderMemory, new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.HEAD_BYTES).setMaxHeaderSize(HttpLimits.HEAD_BYTES)
                 .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
                 .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory()))
-                .setMaxChunkSize(HttpLimits.BODY_BYTES)), connection);
+                .setMaxChunkSize(HttpLimits.BODY_BYTES), Integer.MAX_VALUE), connection);
     }
 
     /** Never fails: every error becomes a problem response. */
@@ -94,8 +97,16 @@ final class HttpApi {
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
-        boolean writes = writes(request);
-        return response.exceptionally(error -> Problem.from(error, writes).response());
+        return response.exceptionally(error -> refuse(request, Problem.from(error, writes(request))));
+    }
+
+    Response refuse(HttpRequest request, Problem problem) {
+        try {
+            return endpoints.find(request.method().name(), Target.parse(request.uri()).path())
+                    .refuse(request.headers(), problem);
+        } catch (Problem noEndpoint) {
+            return problem.response();
+        }
     }
 
     static boolean writes(HttpRequest request) {

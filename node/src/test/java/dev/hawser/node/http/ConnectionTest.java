@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -88,6 +89,27 @@ class ConnectionTest implements Backend {
         String out = answer(channel, new Reply.Appended(1, "tok", 1));
         assertTrue(out.matches("(?s)HTTP/1.1 201.*HTTP/1.1 404.*HTTP/1.1 200.*"), out);
         assertTrue(channel.isOpen() && channel.config().isAutoRead());
+    }
+
+    @Test
+    void nothingThatWasPipelinedBehindAnUnknownOutcomeIsServed() {
+        EmbeddedChannel channel = open();
+        exchange(channel, (post("good", BODY.length()) + BODY).repeat(3));
+        String out = answer(channel, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer"));
+        assertTrue(out.startsWith("HTTP/1.1 504") && out.contains("connection: close"), out);
+        assertEquals("", exchange(channel, post("good", BODY.length()) + BODY));
+        pass(channel, 10);
+        assertFalse(channel.isOpen());
+        assertEquals(1, requests.size());
+    }
+
+    @Test
+    void hundredsOfPipelinedAppendsAreAllAnswered() {
+        EmbeddedChannel channel = open();
+        exchange(channel, (post("good", BODY.length()) + BODY).repeat(200));
+        for (int version = 1; version <= 200; version++) {
+            assertTrue(answer(channel, new Reply.Appended(version, "tok", 1)).startsWith("HTTP/1.1 201"));
+        }
     }
 
     @Test
@@ -253,6 +275,21 @@ class ConnectionTest implements Backend {
         assertEquals(1, pools.get(Resource.CONNECTIONS).used());
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            POST /v1/tenants/t/streams/s/events, 429
+            GET /v1/tenants/t/streams/s/events,  429
+            GET /v1/tenants/t/positions/feed,    429
+            POST /v1/tenants/t/feed,             429
+            GET /v1/tenants/t/feed,              200
+            """)
+    void onlyAFeedIsRefusedWithAStreamThatEnds(String line, int status) {
+        IntStream.range(0, 6).forEach(_ -> exchange(open(), get("/healthz")));
+        String out = exchange(open(), line + " HTTP/1.1\r\nAuthorization: Bearer good\r\n"
+                + "Accept: application/json, text/event-stream\r\nCache-Control: no-cache\r\n\r\n");
+        assertTrue(out.startsWith("HTTP/1.1 " + status) && out.contains("overloaded"), out);
+    }
+
     @Test
     void aHeadThatTricklesInDoesNotKeepTheConnection() {
         EmbeddedChannel channel = open();
@@ -269,6 +306,7 @@ class ConnectionTest implements Backend {
         EmbeddedChannel channel = open();
         exchange(channel, post("good", BODY.length()) + BODY);
         assertTrue(answer(channel, new Reply.Result(new byte[0])).startsWith("HTTP/1.1 504"));
+        assertFalse(channel.isOpen());
     }
 
     @Test
@@ -325,7 +363,7 @@ class ConnectionTest implements Backend {
     private String answer(EmbeddedChannel channel, Reply reply) {
         replies.getLast().complete(reply);
         channel.runPendingTasks();
-        return channel.isOpen() ? exchange(channel, "") : "";
+        return channel.isOpen() ? exchange(channel, "") : written(channel);
     }
 
     private static void pass(EmbeddedChannel channel, int seconds) {
@@ -335,6 +373,10 @@ class ConnectionTest implements Backend {
 
     private static String exchange(EmbeddedChannel channel, String text) {
         channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1));
+        return written(channel);
+    }
+
+    private static String written(EmbeddedChannel channel) {
         StringBuilder out = new StringBuilder();
         for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
             out.append(part.toString(ISO_8859_1));

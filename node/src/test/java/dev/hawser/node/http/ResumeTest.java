@@ -100,7 +100,8 @@ class ResumeTest {
         try (Stream<String> lines = cluster.http.sendAsync(
                 cluster.request(1, key, feed).header("Accept", "text/event-stream").build(),
                 HttpResponse.BodyHandlers.ofLines()).join().body()) {
-            assertEquals(List.of(": following", "id: " + cursor(key, feed), ""), lines.limit(3).toList());
+            assertEquals(List.of(": following", "event: start", "id: " + cursor(key, feed), "data:", ""),
+                    lines.limit(5).toList());
         }
     }
 
