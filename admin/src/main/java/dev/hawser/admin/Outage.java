@@ -5,6 +5,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Why a shard takes no writes, and what brings it back. Shards that are down for the same reason have equal outages.
@@ -35,6 +36,11 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                 }
             }
             worst = outage.lacking > worst.lacking ? outage : worst;
+        }
+        if (worst.lacking > 0 && shard.configuration().hasFewVoters(status.topology().replicas())) {
+            // So few also wait for the nodes that the shard is moving to.
+            shard.placement().hosts().stream().filter(status.silent()::containsKey)
+                    .filter(Predicate.not(worst.missing::contains)).forEach(worst.missing::add);
         }
         return worst;
     }

@@ -9,6 +9,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
@@ -17,6 +18,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.wire.WireReader;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -185,6 +187,17 @@ class ClusterDiagnosisTest {
                 "Start node 5. Failing that, and if no disk of nodes 1-4 was restored from a copy, run"
                         + " `hawser node vouch 1 2 3 4`."),
                 status().findings().getFirst());
+    }
+
+    @Test
+    void aLoneMemberThatRestartedInAMoveIsSaidToWaitForTheNewOnes() {
+        topology = new Topology(topology.replicas(), topology.setsPerNode(), topology.nodes(), topology.authorities(),
+                0,
+                Collections.nCopies(9, new Placement(List.of(new Placement.Generation(List.of(1), 0)), 0)
+                        .withGeneration(List.of(1, 2, 3), 1)));
+        restart(RecoveryStatus.UNVERIFIED, 1);
+        down.add(3);
+        assertTrue(status().findings().getFirst().advice().matches("Start node 3.*`hawser node vouch 1`."));
     }
 
     @Test

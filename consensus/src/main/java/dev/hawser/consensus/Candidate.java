@@ -52,7 +52,7 @@ final class Candidate {
         }
         votes.put(vote.seal().node(), vote);
         List<Vote> electing = replica.quorum().electing(votes.values(), host.peers());
-        if (electing == null) {
+        if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
@@ -119,6 +119,11 @@ final class Candidate {
                 host.send(member.node(), voteRequest);
             }
         }
+        witnesses().forEach(node -> host.send(node, voteRequest));
+    }
+
+    private List<Integer> witnesses() {
+        return ballot.preVote() ? Witnesses.of(replica) : List.of();
     }
 
     private void voteForSelf() {

@@ -229,13 +229,14 @@ final class ElectionTimer {
         Peers peers = host.peers();
         Quorum quorum = replica.quorum();
         return mayLead() && peers.healthy(host.self())
-                && quorum.isMajority(peers::healthy) && (isRecovered() || quorum.isEveryone(peers::reachable));
+                && quorum.isMajority(peers::healthy) && (isRecovered() || quorum.isEveryone(peers::reachable))
+                && Witnesses.of(replica).stream().allMatch(peers::reachable);
     }
 
     /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
     private boolean mayLead() {
         Configuration configuration = replica.log.configuration();
-        return configuration.isVoter(host.self())
+        return configuration.isVoter(host.self()) && !replica.isSuperseded() && !Witnesses.areListenedFor(replica)
                 && host.keyRank() >= Objects.requireNonNull(configuration.member(host.self())).keyFloor();
     }
 

@@ -8,6 +8,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
 import java.util.BitSet;
@@ -70,6 +71,12 @@ public interface Host {
 
     /** Whether every node of the cluster knows a {@link Message.VoteRefusal}. */
     boolean mayRefuseAloud();
+
+    /** {@link Configuration#hasFewVoters}, by the cluster's setting. */
+    boolean areFew(Configuration configuration);
+
+    /** Whether this node has had the time since it started to hear that its disk is old, and nothing says that it is. */
+    boolean hasListened(Replica replica);
 
     /** Whether there is disk space for entries. */
     boolean canAppend();

@@ -39,8 +39,7 @@ final class IncarnationState {
     Incarnation offered() {
         // An empty replica takes no seat in a generation that is over. It may have been one of that generation's
         // members, and deleted the very entries that ended it.
-        boolean seatless = incarnation.recoveryStatus() == RecoveryStatus.EMPTY
-                && log.configuration().generation() < host.membership().settledGeneration(replica.shard);
+        boolean seatless = incarnation.recoveryStatus() == RecoveryStatus.EMPTY && replica.isSuperseded();
         return seatless ? Incarnation.SEATLESS : incarnation;
     }
 

@@ -2,18 +2,21 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.Incarnation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves reads fresh. A follower can commit before its leader, so asking the leader is not enough. A round asks every
  * member for its last synced entry, and ends when this replica has committed as far as each of a majority that counts. Any
  * earlier commit is in one of those logs. An answer counts only if its hash is in this log, so a number that is too
- * high or too low only makes its sender's voice useless.
+ * high or too low only makes its sender's voice useless. Answers prove something only among the voters that were in
+ * force when they were asked for, so a round begins again when those change.
  */
 final class QuorumReads {
     private static final class Answer {
@@ -33,6 +36,8 @@ final class QuorumReads {
     private final ArrayDeque<Round> rounds = new ArrayDeque<>(1);
     private final List<Runnable> unasked = new ArrayList<>(0);
     private long askedAt;
+    /** Under which every round under way began. */
+    private @Nullable Electorate electorate;
 
     QuorumReads(Replica replica) {
         this.replica = replica;
@@ -44,6 +49,7 @@ final class QuorumReads {
     }
 
     void flush() {
+        restartIfMoved();
         if (!unasked.isEmpty()) {
             // Ids are random, so that no answer to an earlier question can pass for this one's.
             Round round = new Round(Message.Probe.idFrom(replica.host.random()), replica.host.now(), new HashMap<>(),
@@ -79,7 +85,21 @@ final class QuorumReads {
         review();
     }
 
+    private void restartIfMoved() {
+        Electorate now = replica.log.configuration().electorate();
+        if (!now.equals(electorate)) {
+            electorate = now;
+            while (!rounds.isEmpty()) {
+                unasked.addAll(0, rounds.removeLast().tasks);
+                replica.flushSoon();
+            }
+        }
+    }
+
     void review() {
+        if (!rounds.isEmpty()) {
+            restartIfMoved();
+        }
         while (!rounds.isEmpty() && isProved(rounds.getFirst())) {
             rounds.removeFirst().tasks.forEach(Runnable::run);
         }

@@ -472,11 +472,16 @@ public final class Replica {
         return role.isLed();
     }
 
-    /** Whether this replica may answer clients: it is recovered, and not on its way out of the shard. */
+    /** Whether this replica may answer clients: it is recovered, not superseded, and not on its way out of the shard. */
     public boolean answers() {
         Configuration configuration = log.committedConfiguration();
-        return incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+        return incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !isSuperseded()
                 && (!configuration.joint() || configuration.incoming().contains(host.self()) || leads());
+    }
+
+    /** Whether the directory shows that later members than any in this log have taken over. Its quorums then prove nothing. */
+    public boolean isSuperseded() {
+        return log.configuration().generation() < host.membership().settledGeneration(shard);
     }
 
     public int shard() {

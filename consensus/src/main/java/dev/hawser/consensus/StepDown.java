@@ -4,9 +4,9 @@ import dev.hawser.protocol.quorum.Incarnation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a leader must go: it has lost its quorum, or it is down and a majority is not. One that hears nobody at
- * all first waits a little, and does nothing meanwhile. That holds up no successor, and a pause of the network then
- * elects nobody.
+ * Decides when a leader must go: it has lost its quorum, its generation is over, or it is down and a majority is not. One
+ * that hears nobody at all first waits a little, and does nothing meanwhile. That holds up no successor, and a
+ * pause of the network then elects nobody.
  */
 final class StepDown {
     private final Replica replica;
@@ -34,7 +34,8 @@ final class StepDown {
         boolean lostMajority = waiting
                 ? !peers.wasCutOff() || host.now() - waitingSince > host.timing().patience()
                 : !hasQuorum();
-        boolean over = lostMajority || (!peers.healthy(host.self()) && replica.quorum().isMajority(peers::healthy));
+        boolean over = lostMajority || replica.isSuperseded()
+                || (!peers.healthy(host.self()) && replica.quorum().isMajority(peers::healthy));
         if (over) {
             host.elections().resigned(replica.shard, lostMajority);
         }

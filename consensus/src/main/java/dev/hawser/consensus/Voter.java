@@ -45,6 +45,10 @@ final class Voter {
                 host.send(ballot.candidate(),
                         new Message.VoteRefusal(replica.shard, ballot.term(), replica.hardState().votedFor()));
             }
+        } else if (Witnesses.isAsked(replica, ballot)) {
+            if (!Witnesses.objects(replica, ballot)) {
+                sign(replica, ballot, incarnation, grant);
+            }
         } else if (follower.electionTimer.standsByLeader()) {
             follower.electionTimer.defer(voteRequest);
         } else if (deserves(replica, voteRequest)) {

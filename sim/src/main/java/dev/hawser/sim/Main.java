@@ -49,6 +49,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--archive", description = "Archive to a store that fails and lies, and then restore the cluster from it.")
     private boolean archive;
 
+    @Option(names = "--resize", description = "Grow a cluster of one or two nodes, put their first disks back, and resize shards under reads.")
+    private boolean resize;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -90,6 +93,9 @@ public final class Main implements Callable<Integer> {
     private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
         if (archive) {
             return Simulation.runWithArchive(seed, tracer);
+        }
+        if (resize) {
+            return Simulation.runResizing(seed, tracer);
         }
         if (thief) {
             return Simulation.runWithAThief(seed, tracer);

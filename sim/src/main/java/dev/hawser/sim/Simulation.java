@@ -15,6 +15,7 @@ import dev.hawser.sim.faults.Fault;
 import dev.hawser.sim.faults.Nemesis;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
+import dev.hawser.sim.faults.Resizer;
 import dev.hawser.sim.hostile.Liar;
 import dev.hawser.sim.hostile.Thief;
 import dev.hawser.sim.world.Dice;
@@ -136,6 +137,25 @@ public final class Simulation {
             Thief thief = new Thief(world, operator);
             world.scheduler.after(SECOND, thief::start);
             play(world, operator, faults, 8 * SECOND, thief::stop);
+        });
+    }
+
+    /** A cluster of one or two nodes grows, is given its first disks back, and goes on changing the size of its shards. */
+    public static Result runResizing(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        int founders = dice.among(1, 1, 2);
+        World world = new World(dice, Shape.plain(founders, founders, dice.among(1, 2)), tracer);
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Clients clients = new Clients(world, operator);
+            world.machines().forEach(Machine::start);
+            operator.raiseLevel();
+            clients.addTenant();
+            world.scheduler.runUntil(operator::isIdle, 60 * SECOND);
+            clients.start(100 * MILLI);
+            new Resizer(world, operator, clients).run();
+            clients.stop();
+            new Recovery(world, operator, () -> {}).run();
         });
     }
 

@@ -53,6 +53,16 @@ class SimulationTest {
         assertNotEquals(0, refusals.sum());
     }
 
+    @Test
+    void answersAndVotesCountOnlyAmongTheMembersThatTheyWereGivenUnder() {
+        LongStream.rangeClosed(1, 12).parallel().forEach(seed -> {
+            Throwable failure = Simulation.runResizing(seed, null).failure();
+            if (failure != null) {
+                throw new AssertionError("replay it with sim/run --resize --trace " + seed, failure);
+            }
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {3, 17, 30, 42})
     void aSeedReplaysExactlyOnAnyThreadWithOrWithoutATrace(long seed) {

@@ -57,6 +57,7 @@ public final class HostedShard implements Observer {
     final LogAudit audit;
     private final ShardSet set;
     private final Loop loop;
+    private final boolean startedWhole;
     /** Null while there are none, which spares most commits a cache miss. */
     private @Nullable List<CommitWait> commitWaits;
     private final Runnable afterCommit = this::afterCommit;
@@ -79,6 +80,7 @@ public final class HostedShard implements Observer {
         listener = listeners.apply(this);
         committed = saved.committed().index();
         firstCommit = committed;
+        startedWhole = !saved.hardState().lostData();
     }
 
     /** The index through which the store's indexes are complete. */
@@ -199,6 +201,12 @@ public final class HostedShard implements Observer {
     }
 
     boolean tick() {
+        if (startedWhole && set.host.oldCopies.isLeftBehind(replica)) {
+            loop.platform.log(
+                    ReplicaDiagnosis.name(id) + ": this disk is from before its last move, so it is copied afresh");
+            set.replaceWithEmpty(this);
+            return false;
+        }
         removeCommitWaits(each -> each.pause.isOver());
         audit.tick();
         if (answering != mayAnswer() || ledBy != otherLeader() || listener.waitInVain()) {

@@ -1,11 +1,13 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.Witnesses;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Says in words why a replica is not serving, and what an operator can do. */
 public final class ReplicaDiagnosis {
@@ -22,9 +24,13 @@ public final class ReplicaDiagnosis {
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
             return recoveryStatus == RecoveryStatus.RECOVERED ? "" : "this node is still catching up on " + name;
         }
+        if (Witnesses.areListenedFor(replica)) {
+            return name + " waits to hear whether this node's disk is an old copy";
+        }
         Configuration configuration = replica.log().configuration();
-        String missing = configuration.members().stream().map(Configuration.Member::node)
-                .filter(node -> configuration.isVoter(node) && !failureDetector.reachable(node))
+        String missing = Stream.concat(configuration.members().stream().map(Configuration.Member::node)
+                .filter(configuration::isVoter), Witnesses.of(replica).stream())
+                .filter(node -> !failureDetector.reachable(node))
                 .map(node -> "node " + node)
                 .collect(Collectors.joining(", "));
         if (!replica.reachesMajority()) {

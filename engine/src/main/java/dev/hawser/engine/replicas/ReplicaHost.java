@@ -29,6 +29,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
@@ -51,6 +52,7 @@ public final class ReplicaHost implements Host, Peers {
 
     public final LeaderDemand leaderDemand;
     public final Succession succession;
+    public final OldCopies oldCopies;
 
     final Histories histories;
     private final Loop loop;
@@ -91,6 +93,7 @@ public final class ReplicaHost implements Host, Peers {
         });
         flusher.flushWith(blocks);
         succession = new Succession(loop, failureDetector);
+        oldCopies = new OldCopies(loop, failureDetector);
     }
 
     public void remember(Vouch vouch) {
@@ -238,6 +241,16 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean mayRefuseAloud() {
         return loop.directory.level() >= Build.SECOND_LEVEL;
+    }
+
+    @Override
+    public boolean areFew(Configuration configuration) {
+        return oldCopies.areFew(configuration);
+    }
+
+    @Override
+    public boolean hasListened(Replica replica) {
+        return oldCopies.hasListened(replica);
     }
 
     @Override

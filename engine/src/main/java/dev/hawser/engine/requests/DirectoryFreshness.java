@@ -9,8 +9,11 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Shards;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,10 +130,15 @@ public final class DirectoryFreshness {
     /** Peers that are ahead, or have another history, do not count. So one that only claims that holds nobody back. */
     private boolean hasLevelMajority(HostedShard shard) {
         FailureDetector failureDetector = shards.failureDetector;
-        return shard.replica.isMajority(node -> {
+        IntPredicate level = node -> {
             Heartbeat heartbeat = failureDetector.of(node);
             return heartbeat != null && heartbeat.hearsYou() && failureDetector.holdsDirectoryOf(heartbeat);
-        });
+        };
+        if (shard.replica.isSuperseded()) {
+            List<Integer> members = loop.directory.topology().placement(shard.id).current();
+            return members.stream().filter(level::test).count() >= Shards.majority(members.size());
+        }
+        return shard.replica.isMajority(level) && !shards.host.oldCopies.isOutvoted(shard.replica);
     }
 
     /**

@@ -60,6 +60,14 @@ public record Configuration(int generation, List<Integer> voters, int target, Li
         return voters.contains(node) || (joint && incoming.contains(node));
     }
 
+    /**
+     * Whether the voters could be a minority of a later generation, and so all have old disks. An operator can move a shard to
+     * five members whatever the cluster's setting.
+     */
+    public boolean hasFewVoters(int replicasSetting) {
+        return 2 * (joint ? members.size() : voters.size()) < Math.max(5, replicasSetting);
+    }
+
     public Electorate electorate() {
         return new Electorate(generation, joint ? target : generation);
     }

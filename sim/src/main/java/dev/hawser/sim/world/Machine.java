@@ -125,6 +125,18 @@ public final class Machine {
         markBehind();
     }
 
+    /** Copies the disk and the bundle's part of the directory. The result puts them back, and starts nothing. */
+    public Runnable copyWithBundle() {
+        SimulatedDisk backup = disk.copy();
+        LogPosition pinThen = pin;
+        byte[] baseThen = directoryBase;
+        return () -> {
+            restore(backup);
+            pin = pinThen;
+            directoryBase = baseThen;
+        };
+    }
+
     /** Records that the disk may lack something which this node has promised. */
     public void markBehind() {
         lastStore = null;

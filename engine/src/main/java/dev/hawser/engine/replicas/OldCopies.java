@@ -1,0 +1,68 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.consensus.Replica;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Configuration;
+import java.util.List;
+
+/**
+ * What a node knows of whether its disk is a copy from a time when its shards had so few members that it could elect itself.
+ * Such a disk may not even name the peers that the node has since been given, so they must be left the time to dial it.
+ */
+public final class OldCopies {
+    /** A peer dials at least every two seconds. The rest is for the handshakes. */
+    private static final long LISTEN_NANOS = 3_000_000_000L;
+
+    private final Loop loop;
+    private final FailureDetector failureDetector;
+    private boolean listening;
+    private long listeningSince;
+
+    OldCopies(Loop loop, FailureDetector failureDetector) {
+        this.loop = loop;
+        this.failureDetector = failureDetector;
+    }
+
+    boolean areFew(Configuration configuration) {
+        return configuration.hasFewVoters(loop.directory.topology().replicas());
+    }
+
+    /** The wait begins with the first call, which is on the loop, so the node's ports are open. */
+    boolean hasListened(Replica replica) {
+        if (!listening) {
+            listening = true;
+            listeningSince = loop.platform.awakeNanos();
+        }
+        // The directory's own log can make the deltas that lead to the pin again.
+        boolean pinned = loop.directory.hasReachedPin()
+                || (replica.shard() == Shards.DIRECTORY && replica.log().holds(loop.directory.pinned()));
+        return loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS && pinned && dissenters() == 0;
+    }
+
+    /** Whether the replica's voters are few, and half of this node's peers have a directory that its own does not hold. */
+    public boolean isOutvoted(Replica replica) {
+        int dissenters = areFew(replica.log().configuration()) ? dissenters() : 0;
+        return dissenters > 0 && 2 * dissenters >= failureDetector.peers(_ -> true).size();
+    }
+
+    private int dissenters() {
+        return failureDetector.peers(heartbeat -> !failureDetector.holdsDirectoryOf(heartbeat)).size();
+    }
+
+    /**
+     * Whether a replica that started with all its data must be copied afresh. No move leaves one or two voters without each
+     * having stored it, so this log is an old copy, and it may have led itself on. The others do not need it.
+     */
+    boolean isLeftBehind(Replica replica) {
+        Configuration configuration = replica.log().configuration();
+        if (!replica.isSuperseded() || configuration.joint() || configuration.voters().size() > 2
+                || !configuration.isVoter(loop.self())) {
+            return false;
+        }
+        List<Integer> members = loop.directory.topology().placement(replica.shard()).current();
+        return members.size() > 2 && members.stream().filter(node -> node != loop.self()).map(failureDetector::of)
+                .anyMatch(heartbeat -> heartbeat != null && heartbeat.led().get(Shards.ordinal(replica.shard())));
+    }
+}
