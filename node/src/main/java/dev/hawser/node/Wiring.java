@@ -21,12 +21,11 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
 import dev.hawser.storage.Store;
+import dev.hawser.stores.StandIn;
 import dev.hawser.transport.Refusal;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class Wiring implements Platform, LinkHost {
     private static final long LEAST_SILENCE_MILLIS = 1500;
     private static final int TRACE_FRAMES = 6;
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final PeerLinks links;
     final Engine engine;
@@ -145,7 +143,7 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public long cpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
+        return StandIn.cpuNanosWithCalls();
     }
 
     @Override

@@ -14,12 +14,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -76,10 +80,11 @@ public final class FolderStore implements ObjectStore {
     private void write(Path file, Content content) throws IOException {
         Path folder = file.resolveSibling(".").normalize();
         if (!Files.exists(file)) {
-            Files.createDirectories(folder);
+            createFolders(folder);
             Path partial = folder.resolve(HIDDEN + UUID.randomUUID() + ".partial");
             try {
                 copy(content, partial);
+                handOver(partial);
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(partial);
@@ -89,6 +94,36 @@ public final class FolderStore implements ObjectStore {
         for (Path each = folder; each != null && each.startsWith(root); each = each.getParent()) {
             Syncs.sync(each);
         }
+    }
+
+    private static void createFolders(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createFolders(Objects.requireNonNull(folder.getParent()));
+            handOver(Files.createDirectories(folder));
+        }
+    }
+
+    /** What an operator makes, as root or as one of a group, must be as open to the nodes' user as the folder that it is in. */
+    private static void handOver(Path made) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(made, PosixFileAttributeView.class,
+                LinkOption.NOFOLLOW_LINKS);
+        PosixFileAttributes own = view.readAttributes();
+        PosixFileAttributes folder = Files.readAttributes(made.resolveSibling("."), PosixFileAttributes.class);
+        if (!own.owner().equals(folder.owner()) || own.owner().getName().equals("root")) {
+            try {
+                view.setGroup(folder.group());
+                Files.setAttribute(made, "unix:mode", mode(made.resolveSibling("."), own.isDirectory()),
+                        LinkOption.NOFOLLOW_LINKS);
+                view.setOwner(folder.owner());
+            } catch (FileSystemException notPermitted) {
+                // Only root can give a file away, and some mounts have no owners.
+            }
+        }
+    }
+
+    /** A folder's mode; or for a file in it, the same readers and no writer but its owner. */
+    private static int mode(Path folder, boolean forFolder) throws IOException {
+        return (int) Files.getAttribute(folder, "unix:mode") & (forFolder ? 07777 : 0644);
     }
 
     private static void copy(Content content, Path to) throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
@@ -30,14 +31,12 @@ import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 final class S3Endpoint {
     private static final int CONNECT_MILLIS = 5_000;
     private static final int SILENCE_MILLIS = 20_000;
-    /** A socket has no timeout on writing, so an upload as a whole must keep up this rate. */
-    private static final long LEAST_BYTES_PER_MILLI = 256;
     /** A server that refuses a larger upload may close the connection under it, and so is asked first. */
     private static final int UNANNOUNCED_BYTES = 64 << 10;
     private static final int PIECE_BYTES = 128 << 10;
     private static final int TRIES = 3;
     private static final int BACKOFF_MILLIS = 200;
-    private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
+    private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409, 429, 500, 502, 503, 504);
     /** S3 refuses a signature that is 15 minutes off. */
     private static final Duration TOLERATED_SKEW = Duration.ofMinutes(4);
 
@@ -78,11 +77,25 @@ final class S3Endpoint {
             try {
                 return exchange(sign(unsigned, signedBy), body);
             } catch (IOException failure) {
+                if (body != null && failure instanceof Refusal refusal && refusal.status == 403
+                        && refusal.code.isEmpty() && signedBy.equals(clock)) {
+                    learnTime(unsigned);
+                }
                 if (tries == TRIES || !(mayPass(failure) || !signedBy.equals(clock))) {
                     throw failure;
                 }
                 backOff(tries);
             }
+        }
+    }
+
+    /** An upload that is refused unsent has lost the reply's date, which a refused read of the same name gives. */
+    private void learnTime(SdkHttpRequest upload) {
+        try {
+            exchange(sign(upload.copy(read -> read.method(SdkHttpMethod.GET).clearHeaders()), clock), null)
+                    .disconnect();
+        } catch (IOException expected) {
+            // A refusal has set the clock.
         }
     }
 
@@ -134,6 +147,9 @@ final class S3Endpoint {
                 connection.disconnect();
             }
             throw failure;
+        } catch (RuntimeException unparsed) {
+            connection.disconnect();
+            throw new IOException("its reply cannot be understood: " + unparsed, unparsed);
         }
     }
 
@@ -143,8 +159,9 @@ final class S3Endpoint {
         if (body.size() > UNANNOUNCED_BYTES) {
             connection.setRequestProperty("Expect", "100-continue");
         }
+        // A socket has no timeout on writing. This frees the thread, unless TLS makes the close wait for it.
         CompletableFuture<Boolean> late = new CompletableFuture<Boolean>().completeOnTimeout(true,
-                SILENCE_MILLIS + body.size() / LEAST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
+                SILENCE_MILLIS + body.size() / GuardedStore.LEAST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
         var _ = late.thenRunAsync(connection::disconnect, Thread::startVirtualThread);
         try (InputStream in = body.open(); OutputStream out = connection.getOutputStream()) {
             byte[] piece = new byte[Math.clamp(body.size(), 1, PIECE_BYTES)];

@@ -7,6 +7,7 @@ import dev.hawser.archive.store.StoreException.Kind;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -98,7 +99,12 @@ public final class S3Store implements ObjectStore {
             get.putHeader("Range", "bytes=" + first + "-" + last);
         }
         try {
-            return new Body(endpoint.send(get, null));
+            HttpURLConnection reply = endpoint.send(get, null);
+            if (first != 0 && reply.getResponseCode() != HttpURLConnection.HTTP_PARTIAL) {
+                reply.disconnect();
+                throw new IOException("it ignores Range, and so cannot give a part of an object");
+            }
+            return new Body(reply);
         } catch (IOException e) {
             if (e instanceof S3Endpoint.Refusal refusal && refusal.status == 416) {
                 return InputStream.nullInputStream();
@@ -127,6 +133,9 @@ public final class S3Store implements ObjectStore {
 
         @Override
         public int read(byte[] bytes, int from, int length) throws IOException {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("the read was given up");
+            }
             int count = in.read(bytes, from, length);
             if (count < 0 && left > 0) {
                 throw new IOException("the connection closed in the middle of an object");
@@ -149,13 +158,13 @@ public final class S3Store implements ObjectStore {
     public List<Item> list(String folder, String after) {
         try {
             S3Reply page = page(folder, after, "");
-            for (int tries = 0; items(page).isEmpty() && page.field("IsTruncated").equals("true"); tries++) {
+            for (int tries = 0; items(page, after).isEmpty() && page.field("IsTruncated").equals("true"); tries++) {
                 if (tries == MAX_EMPTY_PAGES || page.field("NextContinuationToken").isEmpty()) {
                     throw StoreException.wrong("folder " + folder, "its listing does not end");
                 }
                 page = page(folder, after, page.field("NextContinuationToken"));
             }
-            return items(page);
+            return items(page, after);
         } catch (IOException | NumberFormatException e) {
             throw failure("list", folder, e);
         }
@@ -179,9 +188,10 @@ public final class S3Store implements ObjectStore {
         }
     }
 
-    /** Leaves out the empty keys with which consoles make folders. */
-    private List<Item> items(S3Reply page) {
+    /** Leaves out the empty keys with which consoles make folders, and the key that it was to start after: some servers repeat that. */
+    private List<Item> items(S3Reply page, String after) {
         return page.contents().stream().filter(each -> key(each).startsWith(prefix) && !key(each).endsWith("/"))
+                .filter(each -> !key(each).equals(prefix + after))
                 .map(each -> new Item(key(each).substring(prefix.length()),
                         Long.parseLong(each.getOrDefault("Size", "0"))))
                 .toList();

@@ -6,6 +6,7 @@ import dev.hawser.protocol.crypto.Hash;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ public final class Stores {
     private static final String USUAL_REGION = "us-east-1";
     /** S3 takes keys of 1,024 bytes, of which a cluster's own names need under 200. */
     private static final int MAX_URL_CHARS = 256;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private Stores() {}
 
@@ -70,12 +72,16 @@ public final class Stores {
     }
 
     /**
-     * One cluster's part of an archive, which is named by the start of its id. Nothing is touched until it is used.
+     * One cluster's part of an archive, which is named by the start of its id. Nothing is touched until it is used, and
+     * every call ends in time.
      *
      * @param keys asked only by a bucket
      */
     public static ObjectStore open(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
-        String own = cluster.toString().substring(0, 16) + "/";
+        return new GuardedStore(unguarded(location, cluster.toString().substring(0, 16) + "/", keys), PATIENCE);
+    }
+
+    private static ObjectStore unguarded(ArchiveLocation location, String own, Supplier<S3Keys> keys) {
         if (!location.isS3()) {
             return new FolderStore(Path.of(location.url()), own);
         }

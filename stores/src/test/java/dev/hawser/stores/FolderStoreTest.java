@@ -44,6 +44,20 @@ class FolderStoreTest extends StoreContract {
         assertEquals(List.of(folder.resolve(FolderStore.MARKER)), files());
     }
 
+    /** Only root can give files away, so any other user keeps its own. */
+    @Test
+    void whatAnOperatorMakesBelongsToTheFoldersOwner() throws IOException {
+        if (Files.getAttribute(folder, "unix:uid").equals(0)) {
+            Files.setAttribute(folder, "unix:uid", 65534);
+        }
+        store().put("a/b/x", Content.of(bytes(1)));
+        try (Stream<Path> all = Files.walk(folder)) {
+            for (Path made : all.toList()) {
+                assertEquals(Files.getOwner(folder), Files.getOwner(made), made::toString);
+            }
+        }
+    }
+
     @Test
     void aNameCannotLeadOutOfTheFolder() {
         assertThrows(IllegalArgumentException.class, () -> store().put("a/../../x", Content.of(bytes(1))));

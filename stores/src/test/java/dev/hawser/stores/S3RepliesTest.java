@@ -140,8 +140,50 @@ class S3RepliesTest {
 
     @Test
     void aListingThatRepeatsItselfIsRefused() {
-        script.add(page(false, "<Contents><Key>p/a</Key><Size>1</Size></Contents>"));
+        script.add(page(false, "<Contents><Key>p/a</Key></Contents><Contents><Key>p/b</Key></Contents>"));
         assertEquals(Kind.WRONG, failure(() -> store.listAll("", "")));
+    }
+
+    /** SeaweedFS 10496 and RustFS 1165. */
+    @Test
+    void aListingMayBeginWithTheKeyThatItWasToStartAfter() {
+        script.add(page(false, "<Contents><Key>p/a</Key><Size>1</Size></Contents>"));
+        assertEquals(List.of(new Item("a", 1)), store.listAll("", ""));
+    }
+
+    @Test
+    void aReplyThatUpsetsTheJdksParsersIsAFailureOfTheStore() {
+        script.add(exchange -> {
+            exchange.getResponseHeaders().add("WWW-Authenticate", "");
+            exchange.sendResponseHeaders(401, -1);
+        });
+        assertThrows(StoreException.class, () -> store.get("x", 0, 2));
+        script.clear();
+        script.add(reply(502, "<!DOCTYPE html [ \u0001 ]><html></html>"));
+        assertEquals(Kind.UNAVAILABLE, failure(() -> store.get("x", 0, 2)));
+    }
+
+    @Test
+    void aServerThatIgnoresRangeHasDamagedNothing() {
+        script.add(reply(200, "abc"));
+        assertEquals(Kind.UNAVAILABLE, failure(() -> store.get("x", 1, 2)));
+    }
+
+    @Test
+    void anUploadThatMeetsAnotherIsTriedAgain() {
+        script.addAll(List.of(error(409, "ConditionalRequestConflict"), error(412, "PreconditionFailed")));
+        store.put("x", CONTENT);
+        assertEquals(2, requests.size());
+    }
+
+    @Test
+    void aClockIsAllowedForThoughTheFirstRequestIsALargeUpload() throws IOException {
+        List<String> heads = new CopyOnWriteArrayList<>();
+        String refusal = "403 Forbidden\r\nDate: Tue, 02 Jan 2001 10:00:00 GMT";
+        try (ServerSocket raw = answering(heads, refusal, refusal, "412 Precondition Failed")) {
+            storeAt(raw.getLocalPort()).put("x", Content.of(new byte[8 << 20]));
+        }
+        assertTrue(heads.getLast().matches(".PUT .*X-Amz-Date: 20010102T10.*"), heads::toString);
     }
 
     @Test
@@ -156,7 +198,8 @@ class S3RepliesTest {
     @Test
     void aLargeUploadThatIsRefusedUnsentKeepsItsStatus() throws IOException {
         Content large = Content.of(new byte[8 << 20]);
-        try (ServerSocket raw = answering(new CopyOnWriteArrayList<>(), "403 Forbidden", "412 Precondition Failed")) {
+        try (ServerSocket raw = answering(new CopyOnWriteArrayList<>(), "403 Forbidden", "403 Forbidden",
+                "412 Precondition Failed")) {
             assertEquals(Kind.DENIED, failure(() -> storeAt(raw.getLocalPort()).put("x", large)));
             storeAt(raw.getLocalPort()).put("x", large);
         }

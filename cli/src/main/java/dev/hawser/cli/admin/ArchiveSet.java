@@ -2,8 +2,10 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.NodeArchive;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.cli.archive.StoreOptions;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.Build;
@@ -44,11 +46,16 @@ public final class ArchiveSet extends AdminCommand {
         ArchiveSummary archive = ArchiveSummary.of(status);
         ArchiveLocation now = archive.location();
         boolean moves = now != null && !now.equals(next);
-        try (ObjectStore store = stores.create(next, admin.cluster())) {
-            // One that has archived nothing, as after a mistyped first URL, may simply be pointed elsewhere.
-            if (moves && !archive.isSurelyEmpty() && Catalog.all(store).isEmpty()) {
-                throw CliException.failed(next + " has no copy of the archive at " + now
-                        + ", which may be all there is of old events; copy that there first");
+        // One that has archived nothing, as after a mistyped first URL, may simply be pointed elsewhere.
+        if (now == null || (moves && archive.isSurelyEmpty())) {
+            stores.create(next, admin.cluster());
+        } else {
+            // Never made an archive here: an empty folder may be what is left of a lost mount.
+            try (ObjectStore store = stores.open(next, admin.cluster())) {
+                requireCopy(store, archive, next + " has no copy of the archive" + (moves ? " at " + now : "")
+                        + ", which may be all there is of old events; " + (moves ? "copy" : "mount or copy")
+                        + " that there first");
+                StoreOptions.probe(store);
             }
         }
         admin.awaitSpread(admin.order(List.of(new Change.SetArchive(next))));
@@ -60,4 +67,20 @@ public final class ArchiveSet extends AdminCommand {
         say("`hawser archive flush` shows that the nodes can use it.");
     }
 
+    /** The copy may lack the newest objects, since the cluster has gone on since it was made. */
+    private static void requireCopy(ObjectStore store, ArchiveSummary archive, String refusal) {
+        try {
+            List<Catalog> eras = Catalog.all(store);
+            List<Integer> certified = archive.shards().values().stream().filter(shard -> shard.archived() > 0)
+                    .map(NodeArchive.Shard::shard).toList();
+            if (certified.isEmpty()
+                    ? eras.isEmpty() && !archive.isSurelyEmpty()
+                    : eras.stream().noneMatch(
+                            era -> certified.stream().anyMatch(id -> era.certificates(id).findAny().isPresent()))) {
+                throw CliException.failed(refusal);
+            }
+        } catch (StoreException failure) {
+            throw CliException.failed(failure.getMessage() + ". So as far as can be seen, " + refusal);
+        }
+    }
 }

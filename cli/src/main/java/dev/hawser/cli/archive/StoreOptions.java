@@ -58,16 +58,24 @@ public final class StoreOptions {
         return Stores.open(location, cluster, keys(location));
     }
 
-    /** Makes a folder an archive, and shows that what is written from here can be listed and read back. */
-    public ObjectStore create(ArchiveLocation location, Hash cluster) throws IOException {
-        ObjectStore store = Stores.create(location, cluster, keys(location));
+    /** Makes a folder an archive, and probes it. */
+    public void create(ArchiveLocation location, Hash cluster) throws IOException {
+        try (ObjectStore store = Stores.create(location, cluster, keys(location))) {
+            probe(store);
+        }
+    }
+
+    /** Shows that what is written from here can be listed, and read back in parts. */
+    public static void probe(ObjectStore store) {
         String name = "probes/" + UUID.randomUUID();
         byte[] probe = name.getBytes(StandardCharsets.US_ASCII);
         store.put(name, Content.of(probe));
-        if (!Arrays.equals(store.get(name, 0, probe.length), probe) || store.list("probes/", "").isEmpty()) {
+        if (!Arrays.equals(store.get(name, 1, probe.length - 1), Arrays.copyOfRange(probe, 1, probe.length))) {
             throw StoreException.wrong(name, "it is not what was written");
         }
-        return store;
+        if (store.listAll("probes/", "").stream().noneMatch(item -> item.name().equals(name))) {
+            throw StoreException.wrong("probes/", "its listing lacks what was written");
+        }
     }
 
     private Supplier<S3Keys> keys(ArchiveLocation location) throws IOException {

@@ -53,7 +53,7 @@ public final class FoundingOptions {
     void prepareArchive(Path dir, Genesis genesis) throws IOException {
         ArchiveLocation location = archive();
         if (location != null) {
-            stores.create(location, genesis.cluster()).close();
+            stores.create(location, genesis.cluster());
             for (NodeSpec node : genesis.nodes()) {
                 stores.giveCredentials(new Bundle(ClusterFounder.bundleFolder(dir, node.id())));
             }

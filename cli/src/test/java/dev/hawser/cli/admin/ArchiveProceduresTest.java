@@ -45,6 +45,10 @@ class ArchiveProceduresTest {
             assertEquals(0, cluster.ok("archive status --json").json().get("lag_bytes").asLong());
 
             cluster.refused("archive set " + second, "copy");
+            Path mounted = Files.move(first, dir.resolve("mounted"));
+            cluster.refused("archive set " + Files.createDirectory(first), "not mounted");
+            Files.delete(first);
+            Files.move(mounted, first);
             copy(first, second);
             append(cluster, '2');
             cluster.ok("archive flush --timeout 60");

@@ -1,0 +1,196 @@
+package dev.hawser.stores;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.store.StoreException.Kind;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Makes every call to a store end in time, and fail only with {@link StoreException}. Nothing can make a thread return from
+ * a hung mount or a stalled TLS connection, so a {@link StandIn} makes the call, and is left behind if it is late. From then on
+ * it touches none of its caller's buffers.
+ */
+final class GuardedStore implements ObjectStore {
+    /** A call has a millisecond more for so many bytes. */
+    static final long LEAST_BYTES_PER_MILLI = 256;
+    /** Bounds the threads that a store which hangs can keep. */
+    private static final int MOST_CALLS = 512;
+
+    private final ObjectStore store;
+    private final Duration patience;
+    private final Set<FutureTask<?>> calls = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    GuardedStore(ObjectStore store, Duration patience) {
+        this.store = store;
+        this.patience = patience;
+    }
+
+    @Override
+    public void put(String name, Content content) {
+        AtomicBoolean over = new AtomicBoolean();
+        Content lent = new Content(content.size(), () -> new FilterInputStream(content.open()) {
+            @Override
+            public int read(byte[] into, int from, int length) throws IOException {
+                int count = in.read(into, from, length);
+                if (over.get()) {
+                    throw new IOException("the upload was given up");
+                }
+                return count;
+            }
+        });
+        try {
+            call("write " + name + " to", content.size(), () -> {
+                store.put(name, lent);
+                return true;
+            });
+        } finally {
+            over.set(true);
+        }
+    }
+
+    @Override
+    public byte[] get(String name, long offset, int length) {
+        return call("read " + name + " from", length, () -> store.get(name, offset, length));
+    }
+
+    @Override
+    public InputStream open(String name, long offset) {
+        String verb = "read " + name + " from";
+        return new Download(verb, call(verb, 0, () -> store.open(name, offset)));
+    }
+
+    @Override
+    public List<Item> list(String folder, String after) {
+        return call("list", 0, () -> store.list(folder, after));
+    }
+
+    /** Each read waits for all that it asks for, so a trickle is late too. */
+    private final class Download extends InputStream {
+        private final String verb;
+        private final InputStream in;
+        private byte[] piece = {};
+        private boolean failed;
+
+        Download(String verb, InputStream in) {
+            this.verb = verb;
+            this.in = in;
+        }
+
+        @Override
+        public int read() {
+            byte[] one = readNBytes(1);
+            return one.length == 0 ? -1 : one[0] & 0xff;
+        }
+
+        @Override
+        public byte[] readNBytes(int length) {
+            return fetch(length, () -> in.readNBytes(length));
+        }
+
+        @Override
+        public int read(byte[] into, int from, int length) {
+            byte[] own = piece.length < length ? new byte[length] : piece;
+            piece = own;
+            int count = fetch(length, () -> in.readNBytes(own, 0, length));
+            System.arraycopy(own, 0, into, from, count);
+            return count == 0 && length > 0 ? -1 : count;
+        }
+
+        private <T> T fetch(int bytes, Callable<T> read) {
+            if (failed) {
+                throw failure(verb, "an earlier read has failed");
+            }
+            failed = true;
+            T result = call(verb, bytes, read);
+            failed = false;
+            return result;
+        }
+
+        /** Nobody waits for it after a failure, since it may have to wait for the read that was left behind. */
+        @Override
+        public void close() {
+            Callable<Boolean> close = () -> {
+                in.close();
+                return true;
+            };
+            if (failed || closed) {
+                Thread.ofPlatform().daemon().start(new FutureTask<>(close));
+            } else {
+                call(verb, 0, close);
+            }
+        }
+    }
+
+    private <T> T call(String verb, long bytes, Callable<T> work) {
+        if (calls.size() >= MOST_CALLS) {
+            throw failure(verb, "it has yet to answer " + MOST_CALLS + " earlier calls");
+        }
+        long millis = patience.toMillis() + bytes / LEAST_BYTES_PER_MILLI;
+        StandIn standIn = StandIn.ofThisThread();
+        FutureTask<T> call = new FutureTask<>(standIn.timed(work));
+        calls.add(call);
+        if (closed) {
+            call.cancel(false);
+        }
+        standIn.start(() -> {
+            call.run();
+            calls.remove(call);
+        });
+        try {
+            return call.get(millis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException thrown) {
+            throw contained(verb, Objects.requireNonNull(thrown.getCause()));
+        } catch (TimeoutException | CancellationException | InterruptedException givenUp) {
+            call.cancel(true);
+            standIn.leaveBehind();
+            if (givenUp instanceof InterruptedException) {
+                Thread.currentThread().interrupt();
+            }
+            throw failure(verb, givenUp instanceof TimeoutException
+                    ? "it has not answered in " + millis / 1000 + " s"
+                    : "it is no longer in use");
+        }
+    }
+
+    /** The JDK's parsers throw unchecked exceptions at some replies. */
+    private StoreException contained(String verb, Throwable thrown) {
+        return switch (thrown) {
+            case StoreException failure -> failure;
+            case Error error -> throw error;
+            default -> failure(verb, thrown.toString());
+        };
+    }
+
+    private StoreException failure(String verb, String why) {
+        return new StoreException(Kind.UNAVAILABLE, "cannot " + verb + " the archive " + store + ": " + why);
+    }
+
+    /** Fails the calls that are under way, and any that follow. */
+    @Override
+    public void close() {
+        closed = true;
+        calls.forEach(call -> call.cancel(true));
+        store.close();
+    }
+
+    @Override
+    public String toString() {
+        return store.toString();
+    }
+}

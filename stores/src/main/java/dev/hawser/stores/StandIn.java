@@ -1,0 +1,57 @@
+package dev.hawser.stores;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The thread that makes one other thread's calls to stores. That thread starts it, and so gives it its own priority. */
+public final class StandIn {
+    private static final int IDLE_SECONDS = 10;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<StandIn> OF_THREAD = ThreadLocal.withInitial(StandIn::new);
+
+    private final AtomicLong cpuNanos = new AtomicLong();
+    private ExecutorService thread = newThread();
+
+    private StandIn() {}
+
+    static StandIn ofThisThread() {
+        return OF_THREAD.get();
+    }
+
+    /** The CPU time that the calling thread has had, with that of its calls to stores. */
+    public static long cpuNanosWithCalls() {
+        return THREADS.getCurrentThreadCpuTime() + ofThisThread().cpuNanos.get();
+    }
+
+    private static ExecutorService newThread() {
+        return new ThreadPoolExecutor(0, 1, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("hawser-archive-call").daemon().factory());
+    }
+
+    <T> Callable<T> timed(Callable<T> work) {
+        return () -> {
+            long began = THREADS.getCurrentThreadCpuTime();
+            try {
+                return work.call();
+            } finally {
+                cpuNanos.addAndGet(THREADS.getCurrentThreadCpuTime() - began);
+            }
+        };
+    }
+
+    void start(Runnable call) {
+        thread.execute(call);
+    }
+
+    /** Later calls get a new thread. */
+    void leaveBehind() {
+        thread.shutdown();
+        thread = newThread();
+    }
+}

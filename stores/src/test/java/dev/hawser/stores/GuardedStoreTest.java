@@ -1,0 +1,131 @@
+package dev.hawser.stores;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.store.StoreException.Kind;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GuardedStoreTest extends StoreContract {
+    private static final Duration SHORT = Duration.ofSeconds(1);
+    private static final Duration LONG = Duration.ofMinutes(5);
+
+    private final MemoryStore objects = new MemoryStore();
+    private final Semaphore hung = new Semaphore(0);
+    private final Semaphore mount = new Semaphore(0);
+    private final Semaphore returned = new Semaphore(0);
+
+    /** Like a hung mount, it heeds no interrupt. Only its listing answers. */
+    private final class Hanging implements ObjectStore {
+        private void hang() {
+            hung.release();
+            mount.acquireUninterruptibly();
+        }
+
+        @Override
+        public void put(String name, Content content) {
+            hang();
+            try {
+                objects.put(name, content);
+            } finally {
+                returned.release();
+            }
+        }
+
+        @Override
+        public byte[] get(String name, long offset, int length) {
+            hang();
+            return new byte[length];
+        }
+
+        @Override
+        public InputStream open(String name, long offset) {
+            return new InputStream() {
+                @Override
+                public int read() {
+                    return 1;
+                }
+
+                @Override
+                public int read(byte[] into, int from, int length) {
+                    hang();
+                    into[from] = 1;
+                    returned.release();
+                    return 1;
+                }
+            };
+        }
+
+        @Override
+        public List<Item> list(String folder, String after) {
+            return folder.isEmpty() ? List.of() : List.of(new Item(folder, Long.parseLong(folder)));
+        }
+    }
+
+    @Override
+    protected ObjectStore store() {
+        return new GuardedStore(objects, LONG);
+    }
+
+    @AfterEach
+    void endTheHang() {
+        mount.release(100);
+    }
+
+    @Test
+    void aCallThatHangsFailsAndHoldsUpNoOther() {
+        fails(Kind.UNAVAILABLE, () -> new GuardedStore(new Hanging(), SHORT).get("x", 0, 1));
+        assertEquals(List.of(), new GuardedStore(new Hanging(), LONG).list("", ""));
+    }
+
+    @Test
+    void aTrickleIsLateAndWritesNothingAfterwards() throws InterruptedException {
+        InputStream in = new GuardedStore(new Hanging(), SHORT).open("x", 0);
+        byte[] reused = new byte[2];
+        mount.release();
+        fails(Kind.UNAVAILABLE, () -> assertEquals(1, in.read(reused)));
+        mount.release();
+        returned.acquire(2);
+        assertArrayEquals(new byte[2], reused);
+    }
+
+    /** Its caller has filled the buffer with another volume by then. */
+    @Test
+    void anUploadThatWasGivenUpStoresNothing() throws InterruptedException {
+        fails(Kind.UNAVAILABLE, () -> new GuardedStore(new Hanging(), SHORT).put("x", Content.of(bytes(9))));
+        mount.release();
+        returned.acquire();
+        assertEquals(List.of(), objects.listAll("", ""));
+    }
+
+    @Test
+    void closingItEndsTheCallsThatAreUnderWay() throws InterruptedException {
+        ObjectStore store = new GuardedStore(new Hanging(), LONG);
+        Future<byte[]> read = CompletableFuture.supplyAsync(() -> store.get("x", 0, 1));
+        hung.acquire();
+        store.close();
+        assertInstanceOf(StoreException.class, assertThrows(ExecutionException.class, read::get).getCause());
+        fails(Kind.UNAVAILABLE, () -> store.list("", ""));
+    }
+
+    @Test
+    void anyExceptionIsAnOutage() {
+        fails(Kind.UNAVAILABLE, () -> new GuardedStore(new Hanging(), LONG).list("odd/", ""));
+    }
+}
