@@ -78,7 +78,6 @@ public final class Engine {
     private final DirectoryReporter directoryReporter;
     private final Endorser endorser;
     private final RollCallTree rollCalls;
-    private final Publisher publisher;
     private final Archiver archiver;
     private final Inbound inbound;
     private final Vouching vouching;
@@ -118,8 +117,7 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
-        publisher = new Publisher(loop, shards, sync);
-        archiver = new Archiver(shards, proofs, publisher);
+        archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
         endorser = new Endorser(loop, flusher, directoryWriter);
         rollCalls = new RollCallTree(loop, flusher, failureDetector);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
@@ -167,7 +165,6 @@ public final class Engine {
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
-            publisher.eachSecond();
             rollCalls.eachSecond();
             archiver.eachSecond();
             vouching.eachSecond();

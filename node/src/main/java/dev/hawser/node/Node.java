@@ -118,8 +118,7 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
-            archive = new ArchiveWatch(wiring.engine, wiring.archive, config.data(), alarms::log,
-                    threads.archiveWork());
+            archive = new ArchiveWatch(wiring.engine, config.data(), alarms::log);
             operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);
             wiring.keyRotation.register(operations);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {

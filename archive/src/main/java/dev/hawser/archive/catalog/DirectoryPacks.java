@@ -35,19 +35,31 @@ public final class DirectoryPacks {
      * @param deltas the encoding of the delta that ends at an index
      */
     public long publish(byte[] genesis, NavigableSet<Long> ends, LongFunction<byte[]> deltas, RandomGenerator random) {
-        long newest = ends.isEmpty() ? 0 : ends.last();
-        for (long start = through / PACK_INDEXES * PACK_INDEXES; start + PACK_INDEXES <= newest; start = through) {
-            put(ends, start, start + PACK_INDEXES, PACK_BYTES, deltas, random);
-        }
-        if (through < newest) {
-            put(ends, through, newest, 0, deltas, random);
-        }
-        // Last, since it tells a restore that the era is there.
-        if (!hasGenesis) {
-            catalog.putGenesis(genesis, random);
-            hasGenesis = true;
+        NavigableSet<Long> present = ends.isEmpty() ? ends : ends.headSet(ends.last(), true);
+        boolean done = false;
+        while (!done) {
+            done = publishSome(genesis, present, deltas, random);
         }
         return through;
+    }
+
+    /** The same for one pack or one delta. Returns whether the store now holds all. */
+    public boolean publishSome(byte[] genesis, NavigableSet<Long> ends, LongFunction<byte[]> deltas,
+            RandomGenerator random) {
+        long start = through / PACK_INDEXES * PACK_INDEXES;
+        Long next = ends.higher(through);
+        if (next == null) {
+            // Last, since it tells a restore that the era is there.
+            if (!hasGenesis) {
+                catalog.putGenesis(genesis, random);
+                hasGenesis = true;
+            }
+        } else if (start + PACK_INDEXES <= ends.last()) {
+            put(ends, start, start + PACK_INDEXES, PACK_BYTES, deltas, random);
+        } else {
+            put(ends, through, next, 0, deltas, random);
+        }
+        return next == null;
     }
 
     /** Stores the deltas that end in a range, in objects that are closed once they have {@code bytesEach}. */

@@ -8,10 +8,12 @@ import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 
 /** One shard's objects in a store. Every call may wait for it, and throw {@link StoreException}. */
 public record ShardObjects(ObjectStore store, Hash cluster, int shard) implements Source {
@@ -20,6 +22,11 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
     /** Shards and attempts are spread over many prefixes, since a store limits the requests for each. */
     public String name(ObjectId object) {
         return "shards/" + shard + "/" + object;
+    }
+
+    /** Whether that is the name of the attempt's volume, or of an object with its tables. */
+    public boolean isBesideVolume(String name, long attempt) {
+        return name.replaceFirst("-[0-9]+$", "-0").equals(name(new ObjectId(attempt, 0)));
     }
 
     public String baseName(Hash digest) {
@@ -40,6 +47,23 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
         return PageReader.checked(page, store.get(name(page.object()), page.offset(), page.length()), shard);
     }
 
+    /** Checks pages that follow one another in one object, with one request. */
+    public void requirePages(List<PageRef> pages) {
+        String name = name(pages.getFirst().object());
+        try (InputStream in = store.open(name, pages.getFirst().offset())) {
+            InputStream buffered = new BufferedInputStream(in, PageReader.LEAST_WINDOW_BYTES);
+            for (PageRef page : pages) {
+                byte[] bytes = new byte[page.length()];
+                if (buffered.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+                    throw StoreException.tooShort(name);
+                }
+                PageReader.checked(page, bytes, shard);
+            }
+        } catch (IOException e) {
+            throw stopped(name, e);
+        }
+    }
+
     @Override
     public byte[] read(ObjectId object, int offset, int length) {
         // Only a reader that fetches ahead can ask for more than there is, and it asks for much.
@@ -52,8 +76,12 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
         try (InputStream in = store.open(name, offset)) {
             return in.readNBytes(most);
         } catch (IOException e) {
-            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the archive stopped sending " + name, e);
+            throw stopped(name, e);
         }
+    }
+
+    private static StoreException stopped(String name, IOException cause) {
+        return new StoreException(StoreException.Kind.UNAVAILABLE, "the archive stopped sending " + name, cause);
     }
 
     /** An upload that failed may have been stored, and one that succeeded may not. Only reading it settles that. */

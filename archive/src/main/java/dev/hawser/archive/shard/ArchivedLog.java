@@ -71,6 +71,13 @@ public final class ArchivedLog {
         return slots.get(index);
     }
 
+    /** Reads, and so checks, the pages that hold the slots of a range of one volume's entries. */
+    public void requireSlots(long first, long last) {
+        for (long index = first; index <= last; index = (Math.ceilDiv(index, Slots.PER_PAGE) * Slots.PER_PAGE) + 1) {
+            volumePages.inOrder(pageOf(Keys.slots(index), index));
+        }
+    }
+
     private PageRef pageOf(byte[] key, long index) {
         Table table = base.index().get(tableOf(index));
         return PageRef.read(new WireReader(Objects.requireNonNull(Tables.ceiling(indexPages, table, key)).value()));

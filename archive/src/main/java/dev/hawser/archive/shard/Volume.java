@@ -5,6 +5,7 @@ import dev.hawser.archive.store.Content;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
@@ -61,6 +62,15 @@ public final class Volume {
             bytes = Arrays.copyOf(bytes, Math.max(length, Math.min(2 * length, FULL_BYTES + SPARE_BYTES)));
         }
         return bytes;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Names its objects, unless that name is spoilt. It follows from the bytes, so that a lost base can be made again. */
+    public long usualAttempt(Hash previousBase) {
+        return Sha256.of(Sha256.scratch(), bytes, 0, size).a() ^ previousBase.a();
     }
 
     /** More than its bytes if its events are small, since each takes memory while the index is made. */

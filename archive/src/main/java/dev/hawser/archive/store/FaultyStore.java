@@ -46,6 +46,7 @@ public final class FaultyStore implements ObjectStore {
     private final Map<Fault, Double> chances = new EnumMap<>(Fault.class);
     private final Map<Fault, Long> counts = new EnumMap<>(Fault.class);
     private volatile Predicate<String> hidden = _ -> false;
+    private volatile Predicate<String> unlisted = _ -> false;
 
     public FaultyStore(ObjectStore store, RandomGenerator random, LongConsumer sleepMillis) {
         this.store = store;
@@ -65,7 +66,13 @@ public final class FaultyStore implements ObjectStore {
         return this;
     }
 
+    /** From now on these objects are found, but not listed. */
+    public void unlist(Predicate<String> names) {
+        unlisted = names;
+    }
+
     public synchronized void heal() {
+        unlisted = _ -> false;
         chances.clear();
         hidden = _ -> false;
     }
@@ -115,7 +122,7 @@ public final class FaultyStore implements ObjectStore {
         reach();
         for (List<Item> page = store.list(folder, after); !page.isEmpty(); page = store.list(folder,
                 page.getLast().name())) {
-            List<Item> shown = page.stream().filter(item -> !hidden.test(item.name())).toList();
+            List<Item> shown = page.stream().filter(item -> !hidden.or(unlisted).test(item.name())).toList();
             if (!shown.isEmpty()) {
                 return strikes(Fault.SHORT_LISTING) ? shown.subList(0, 1 + (int) below(shown.size())) : shown;
             }

@@ -16,6 +16,7 @@ public final class StoreException extends RuntimeException {
     }
 
     private final Kind kind;
+    private @Nullable String missingName;
 
     public StoreException(Kind kind, String message) {
         this(kind, message, null);
@@ -27,7 +28,9 @@ public final class StoreException extends RuntimeException {
     }
 
     public static StoreException missing(String name) {
-        return new StoreException(Kind.MISSING, "the archive has no " + name);
+        StoreException missing = new StoreException(Kind.MISSING, "the archive has no " + name);
+        missing.missingName = name;
+        return missing;
     }
 
     public static StoreException wrong(String name, String problem) {
@@ -36,6 +39,11 @@ public final class StoreException extends RuntimeException {
 
     public static StoreException tooShort(String name) {
         return wrong(name, "it ends early");
+    }
+
+    /** The object that the store says it lacks, or null for any other failure. */
+    public @Nullable String missingName() {
+        return missingName;
     }
 
     public Kind kind() {

@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Counters;
@@ -57,8 +58,6 @@ public final class Archiver {
     /** Then the store may have lost the objects, so they are made again. It doubles each time. */
     private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MOST_DOUBLINGS = 8;
-    /** A failure that has not recurred for this long is over. */
-    private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** Keeps a leader from queueing more at its members than they can check before it gives up. */
     private static final int MOST_PROPOSALS = 16;
 
@@ -66,34 +65,29 @@ public final class Archiver {
     private final ShardSet shards;
     private final Proofs proofs;
     private final Publisher publisher;
-    private final Lane lane;
+    private final Lanes lanes;
+    private final Volume volume = new Volume();
+    private final Rewriter rewriter;
+    private final DirectoryArchiver directory;
+    private final Scrubber scrubber;
     private final Cosigner cosigner;
     private final Trimming trimming;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
-    private final List<Unarchived.Flush> directoryFlushes = new ArrayList<>();
     private final Queue<Integer> turns = new ArrayDeque<>();
     private @Nullable ObjectStore lastStore;
     private int proposals;
-    private String trouble = "";
-    private long troubleAt;
 
     public Archiver(ShardSet shards, Proofs proofs, Publisher publisher) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
         this.publisher = publisher;
-        lane = new Lane(loop, this::failed);
-        trimming = new Trimming(shards, proofs, publisher);
-        cosigner = new Cosigner(shards, proofs, new Lane(loop, this::failed), trimming::isOverdue, () -> trouble = "");
-    }
-
-    private void failed(RuntimeException failure) {
-        if (!(failure instanceof DamagedException damage)) {
-            trouble = String.valueOf(failure.getMessage());
-            troubleAt = loop.now();
-        } else if (damage.index() != 0) {
-            shards.repairs.found(damage);
-        }
+        lanes = new Lanes(shards);
+        rewriter = new Rewriter(shards, proofs, publisher, lanes.rewrites);
+        directory = new DirectoryArchiver(shards, publisher, lanes.directory);
+        scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
+        trimming = new Trimming(shards, proofs, publisher, rewriter, lanes);
+        cosigner = new Cosigner(shards, proofs, lanes.checks, trimming::isOverdue);
     }
 
     public @Nullable Rejection receive(int from, Message.ForArchive message) {
@@ -128,22 +122,22 @@ public final class Archiver {
             if (position == null || !leads(shard) || loop.platform.archive() == null) {
                 refuse(done);
             } else if (shard.id == Shards.DIRECTORY) {
-                directoryFlushes.add(new Unarchived.Flush(position.index(), done));
-                settleDirectoryFlushes();
+                directory.flush(new Unarchived.Flush(position.index(), done));
             } else {
                 backlog(shard).flushes.add(new Unarchived.Flush(position.index(), done));
+                backlog(shard).readsAgain = true;
                 takeTurn(shard.id);
             }
         }));
         shard.freshCommit(fresh);
     }
 
-    private static void refuse(CompletableFuture<Void> flush) {
+    static void refuse(CompletableFuture<Void> flush) {
         flush.completeExceptionally(new RequestRefusedException(
                 Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node does not lead that shard, or has no archive")));
     }
 
-    private static boolean leads(@Nullable HostedShard shard) {
+    static boolean leads(@Nullable HostedShard shard) {
         return shard != null && shard.replica.takesProposals() && shard.isAnswering();
     }
 
@@ -158,8 +152,15 @@ public final class Archiver {
         }
         boolean moved = lastStore != null && !store.equals(lastStore);
         lastStore = store;
+        if (moved) {
+            shards.histories.health.archiveMoved();
+            directory.startOver();
+            scrubber.archiveMoved();
+        }
+        shards.histories.health.eachSecond();
+        lanes.eachSecond();
         trimming.eachSecond();
-        settleDirectoryFlushes();
+        directory.proceed();
         led.entrySet().removeIf(each -> {
             boolean lost = moved || !leads(shards.get(each.getKey()));
             if (lost) {
@@ -170,23 +171,14 @@ public final class Archiver {
         List<HostedShard> leading = shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && leads(shard))
                 .toList();
         leading.forEach(this::pursueProposal);
+        leading.forEach(shard -> lookOn(shard, backlog(shard)));
+        scrubber.eachSecond(leading);
         proposals = (int) led.values().stream().filter(backlog -> backlog.proposal != null).count();
         // Those that are still in line keep their places, so that no busy shard can starve another.
         if (turns.isEmpty()) {
             leading.forEach(shard -> turns.add(shard.id));
         }
         proceed();
-    }
-
-    private void settleDirectoryFlushes() {
-        directoryFlushes.removeIf(flush -> {
-            if (publisher.progress().version() >= flush.index()) {
-                flush.done().complete(null);
-            } else if (!leads(shards.get(Shards.DIRECTORY))) {
-                refuse(flush.done());
-            }
-            return flush.done().isDone();
-        });
     }
 
     private void takeTurn(int shard) {
@@ -198,7 +190,7 @@ public final class Archiver {
 
     private void proceed() {
         ObjectStore store = loop.platform.archive();
-        while (store != null && publisher.isReady() && lane.isIdle() && !turns.isEmpty()) {
+        while (store != null && publisher.isReady() && lanes.cuts.isIdle() && !turns.isEmpty()) {
             HostedShard shard = shards.get(turns.remove());
             if (shard != null && leads(shard) && loop.now() - backlog(shard).retryAt >= 0) {
                 work(shard, backlog(shard), new ShardObjects(store, loop.cluster(), shard.id));
@@ -209,60 +201,118 @@ public final class Archiver {
     /** Starts the shard's next job, if it has one. */
     private void work(HostedShard shard, Unarchived backlog, ShardObjects objects) {
         ArchiveCertificate newest = shard.replica.log().archived();
-        long archived = newest == null ? 0 : newest.through();
-        long committed = shard.committed();
         if (backlog.proposal != null && !backlog.proposal.base.previous().equals(baseOf(newest))) {
             backlog.proposal = null;
             backlog.abandoned = 0;
+            backlog.nameIsSpoilt = false;
             proposals--;
         }
-        if (backlog.look.after() != archived || (!backlog.look.hasEvent() && backlog.look.through() < committed)) {
-            long from = backlog.look.after() == archived ? backlog.look.through() : archived;
-            run(shard, backlog, () -> look(shard.id, archived, from, committed), look -> backlog.look = look);
-        } else if (newest != null && (backlog.published == null || backlog.published.end().index() != archived)) {
+        if (newest != null && (!isPublished(backlog, newest) || backlog.readsAgain)) {
             run(shard, backlog, () -> {
                 Base base = objects.base(newest.statement().base());
                 publisher.publish(newest);
                 return base;
-            }, base -> backlog.published = base);
-        } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS
-                && trimming.mayCut(shard)) {
-            run(shard, backlog, new VolumeCutter(loop, lane, proofs, objects, newest, committed, volumeBytes()),
-                    base -> {
-                        trouble = "";
-                        proposals++;
-                        trimming.onCut(shard.id);
-                        backlog.proposal = new Unarchived.Proposal(base, loop.now());
-                        pursueProposal(shard);
-                    });
+            }, base -> {
+                backlog.published = base;
+                backlog.readsAgain = false;
+            });
+        } else if (!lookOn(shard, backlog) && isDue(shard, backlog, newest) && backlog.proposal == null
+                && proposals < MOST_PROPOSALS && trimming.mayCut(shard)) {
+            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest,
+                    shard.committed(), volumeBytes(), backlog.nameIsSpoilt));
         }
     }
 
-    private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
-        Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
-        boolean behind = waitingBytes(shard, backlog) >= 2 * volumeBytes();
-        lane.run(behind || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual, job, result -> {
-            if (result == null) {
-                backlog.retryAt = loop.now() + RETRY_NANOS;
-            } else if (backlog.equals(led.get(shard.id)) && leads(shard)) {
-                then.accept(result);
-                takeTurn(shard.id);
+    private static boolean isPublished(Unarchived backlog, ArchiveCertificate newest) {
+        return backlog.published != null && backlog.published.end().index() == newest.through();
+    }
+
+    private void cut(HostedShard shard, Unarchived backlog, VolumeCutter cutter) {
+        run(shard, backlog, () -> {
+            try {
+                return cutter.get();
+            } catch (StoreException failure) {
+                if (failure.kind() == StoreException.Kind.WRONG) {
+                    loop.post(() -> backlog.nameIsSpoilt = true);
+                }
+                throw failure;
             }
-            proceed();
+        }, base -> {
+            proposals++;
+            trimming.onCut(shard.id);
+            backlog.proposal = new Unarchived.Proposal(base, loop.now());
+            pursueProposal(shard);
         });
     }
 
+    private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
+        lanes.cuts.<T>run(shard.id, urgency(shard, backlog), rewriter.<T>watching(shard.id, job, () -> 0),
+                () -> isCurrent(shard, backlog), result -> {
+                    if (result == null) {
+                        backlog.retryAt = loop.now() + RETRY_NANOS;
+                    } else {
+                        then.accept(result);
+                        takeTurn(shard.id);
+                    }
+                    proceed();
+                });
+    }
+
+    private boolean isCurrent(HostedShard shard, Unarchived backlog) {
+        return backlog.equals(led.get(shard.id)) && leads(shard);
+    }
+
+    private Urgency urgency(HostedShard shard, Unarchived backlog) {
+        Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
+        return waitingBytes(shard, backlog) >= 2 * volumeBytes() || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual;
+    }
+
+    /**
+     * Looks for the first event that a restore would lose, and returns false if that is known. A restore has only what a published
+     * certificate covers.
+     */
+    private boolean lookOn(HostedShard shard, Unarchived backlog) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        long committed = shard.committed();
+        Unarchived.Look last = backlog.look;
+        long known = backlog.published != null ? backlog.published.end().index() : newest == null ? 0 : last.after();
+        if (backlog.isLooking || (known < 0 && loop.now() - backlog.ledSince < RETRY_NANOS)) {
+            return true;
+        } else if (known >= 0 && last.after() == known && (last.hasEvent() || last.through() >= committed)) {
+            return false;
+        }
+        backlog.isLooking = true;
+        lanes.looks.run(shard.id, urgency(shard, backlog), () -> {
+            long after = newest != null && known < 0 ? surelyPublished(new Certified(newest, committed)) : known;
+            return look(shard.id, after, last.after() == after ? last.through() : after, committed);
+        }, () -> isCurrent(shard, backlog), look -> {
+            backlog.isLooking = false;
+            if (look != null) {
+                backlog.look = look;
+                takeTurn(shard.id);
+            }
+        });
+        return true;
+    }
+
+    /** For a new leader whose store does not answer. Each certificate is published before the next volume is cut. */
+    private long surelyPublished(Certified newest) {
+        Certified before = newest.before(loop.store);
+        return before == null ? 0 : before.certificate().through();
+    }
+
     /** Each certificate is itself an entry, so an idle shard must not be archived for that alone. */
-    private Unarchived.Look look(int shard, long archived, long from, long committed) {
-        for (long index = from + 1; index <= committed; index++) {
+    private Unarchived.Look look(int shard, long after, long from, long committed) {
+        // What is trimmed has been published.
+        for (long index = Math.max(from, loop.store.trims().trimmed(shard)) + 1; index <= committed; index++) {
             Entry entry = loop.store.entry(shard, index);
             if (entry == null) {
                 throw new DamagedException(shard, 0); // The replica has been dropped.
             } else if (entry.body() instanceof EventBatch first) {
-                return new Unarchived.Look(archived, index - 1, first.timeMillis());
+                return new Unarchived.Look(after, index - 1, first.timeMillis());
             }
         }
-        return new Unarchived.Look(archived, committed, Unarchived.Look.NO_EVENT);
+        return new Unarchived.Look(after, committed, Unarchived.Look.NO_EVENT);
     }
 
     /** Also ends the flushes that wait for nothing. */
@@ -279,7 +329,8 @@ public final class Archiver {
         long since = Objects.requireNonNullElse(backlog.waitingSince, loop.now());
         backlog.waitingSince = since;
         // The event's own time survives a change of leader, and this node's clock a leader whose time was wrong.
-        return !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes() || trimming.isPressed(shard)
+        return stale || !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes()
+                || trimming.isPressed(shard)
                 || loop.now() - since >= HOUR_NANOS
                 || TimeUnit.MILLISECONDS.toNanos(waitingMillis(backlog)) >= HOUR_NANOS;
     }
@@ -339,11 +390,14 @@ public final class Archiver {
             }));
         }
         // Each check reads the whole volume, so at first no more are asked than a majority needs, and they take turns.
+        // A full member takes no entries, and so cannot judge.
         List<Integer> others = new ArrayList<>(members.voters());
         others.removeIf(node -> node == loop.self());
         Collections.rotate(others, (int) proposal.base.attempt());
         boolean asksAll = waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
-        others.stream().sorted(Comparator.comparing(node -> !shards.failureDetector.reachable(node)))
+        others.stream()
+                .sorted(Comparator
+                        .comparing(node -> !shards.failureDetector.reachable(node) || shards.host.diskFull(node)))
                 .limit(asksAll ? Shards.MAX_MEMBERS : Shards.majority(members.voters().size()) - 1)
                 .filter(node -> !proposal.seals.containsKey(node))
                 .forEach(node -> shards.host.send(node, new Message.CertifyRequest(shard.id, statement)));
@@ -366,10 +420,7 @@ public final class Archiver {
     }
 
     public ArchiveReport report() {
-        String own = loop.now() - troubleAt < TROUBLE_NANOS && !trouble.isEmpty()
-                ? trouble
-                : shards.histories.health.trouble();
-        return new ArchiveReport(own.isEmpty() ? publisher.progress().trouble() : own, publisher.progress().version(),
+        return new ArchiveReport(shards.histories.health.trouble(), publisher.version(),
                 shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && led.containsKey(shard.id))
                         .map(shard -> report(shard, backlog(shard))).toList());
     }

@@ -3,6 +3,7 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.consensus.RaftLog;
@@ -34,18 +35,17 @@ final class Cosigner {
     private final Proofs proofs;
     private final Lane lane;
     private final IntPredicate isOverdue;
-    private final Runnable onSuccess;
+    private final Volume volume = new Volume();
     /** By shard, so that a leader can queue no more than one for each. */
     private final LinkedHashMap<Integer, ArchiveStatement> asked = new LinkedHashMap<>();
     private final Map<Integer, ArchiveStatement> checked = new HashMap<>();
 
-    Cosigner(ShardSet shards, Proofs proofs, Lane lane, IntPredicate isOverdue, Runnable onSuccess) {
+    Cosigner(ShardSet shards, Proofs proofs, Lane lane, IntPredicate isOverdue) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
         this.lane = lane;
         this.isOverdue = isOverdue;
-        this.onSuccess = onSuccess;
     }
 
     /** One that cannot be judged yet is dropped, since the leader asks again. */
@@ -76,11 +76,10 @@ final class Cosigner {
         while (store != null && lane.isIdle() && !asked.isEmpty()) {
             ArchiveStatement statement = asked.pollFirstEntry().getValue();
             if (!statement.equals(checked.get(statement.shard())) && isNext(statement)) {
-                lane.run(isBehind(statement) ? Urgency.ARCHIVE : Urgency.REDUNDANCY,
+                lane.run(statement.shard(), isBehind(statement) ? Urgency.ARCHIVE : Urgency.REDUNDANCY,
                         new Check(new ShardObjects(store, loop.cluster(), statement.shard()), statement), base -> {
                             if (base != null) {
                                 checked.put(statement.shard(), statement);
-                                onSuccess.run();
                                 seal(statement);
                             }
                             proceed();
@@ -126,7 +125,7 @@ final class Cosigner {
                     throw StoreException.wrong(objects.baseName(statement.base()), "it is not what its leader says");
                 }
                 builder = BaseBuilder.checking(objects, ArchiveAudit.before(objects, claimed), claimed,
-                        proofs::verifies, lane.volume);
+                        proofs::verifies, volume);
             }
             Base made = builder.step();
             if (made != null) {

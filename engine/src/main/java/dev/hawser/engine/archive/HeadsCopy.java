@@ -8,18 +8,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sees to it that this disk has a sound copy of a base's heads, an object at a time. */
-final class HeadsCopy implements ArchiveJobs.Work<Base> {
+final class HeadsCopy implements Supplier<@Nullable Base> {
     private final Histories histories;
     private final Trims trims;
-    private final ArchiveJobs.Work<Base> source;
+    private final Supplier<@Nullable Base> source;
     private final Set<PageRef> alreadyKept;
     private final ArrayDeque<PageRef> left = new ArrayDeque<>();
     private @Nullable Base base;
 
-    HeadsCopy(Histories histories, Trims trims, ArchiveJobs.Work<Base> source, Set<PageRef> alreadyKept) {
+    HeadsCopy(Histories histories, Trims trims, Supplier<@Nullable Base> source, Set<PageRef> alreadyKept) {
         this.histories = histories;
         this.trims = trims;
         this.source = source;
@@ -27,9 +28,9 @@ final class HeadsCopy implements ArchiveJobs.Work<Base> {
     }
 
     @Override
-    public @Nullable Base step() {
+    public @Nullable Base get() {
         if (base == null) {
-            base = source.step();
+            base = source.get();
             if (base == null) {
                 return null;
             }
@@ -43,7 +44,11 @@ final class HeadsCopy implements ArchiveJobs.Work<Base> {
     private void copy(int shard, PageRef object) {
         try {
             if (!isKept(shard, object)) {
-                trims.keep(shard, object.object(), histories.objects(shard).page(object));
+                byte[] bytes = histories.objects(shard).page(object);
+                // A trim and an offer may copy the same object at once.
+                synchronized (histories) {
+                    trims.keep(shard, object.object(), bytes);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

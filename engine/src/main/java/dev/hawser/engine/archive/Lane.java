@@ -1,103 +1,203 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.history.ArchiveHealth;
 import dev.hawser.engine.loop.Budget;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.Repairs;
+import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.wire.MalformedException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one job at a time on the archive's threads, in slices that each wait for their turn in the budget. One at a
- * time bounds the heap, since a job holds a volume. On the loop.
+ * Runs one kind of the node's own work on the archive: a few jobs at a time, on the archive's threads, in slices that each
+ * wait for their turn in the budget. Whatever a job throws ends only that job, and is reported. So is a store that hangs, since
+ * its calls fail when they are late. A job ends when the archive moves. On the loop.
  */
 final class Lane {
     private static final double LEAST_SHARE = 0.1;
     private static final int SLICES_A_SPARE_CORE = 10;
     /** A busy loop starts one only every 20 ms or so. The archive's threads give way to it, so they can be long. */
     private static final int SLICES_WHEN_BEHIND = 5;
+    private static final long LEAST_REST_NANOS = 250_000_000;
+    private static final long MOST_REST_NANOS = 4_000_000_000L;
 
     private final Loop loop;
-    private final Consumer<RuntimeException> onFailure;
-    /** For the job that is running. */
-    final Volume volume = new Volume();
-    private boolean busy;
-    /** For the running step: its share of a core, its length, and its thread's CPU time when it last rested. */
-    private double share;
-    private double sliceNanos;
-    private long restedAt;
+    private final Repairs repairs;
+    private final ArchiveHealth health;
+    private final int atOnce;
+    private final ArrayDeque<Job<?>> waiting = new ArrayDeque<>();
+    private int running;
+    private long restNanos;
+    private long restUntil;
+    /** The share of a core that the newest slice was given. */
+    private volatile double share = 1;
 
-    /** {@code onFailure} hears of the store's failures, and of damage in the local log. */
-    Lane(Loop loop, Consumer<RuntimeException> onFailure) {
-        this.loop = loop;
-        this.onFailure = onFailure;
+    Lane(ShardSet set, int atOnce) {
+        loop = set.loop;
+        repairs = set.repairs;
+        health = set.histories.health;
+        this.atOnce = atOnce;
+        restUntil = loop.now();
     }
 
     boolean isIdle() {
-        return !busy;
+        return running == 0 && waiting.isEmpty();
     }
 
-    /** Calls {@code step} until it gives a result. {@code then} gets that, or null if the job failed. */
-    <T> void run(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
-        busy = true;
-        loop.budget.await(urgency, () -> {
-            share = Math.max(LEAST_SHARE, loop.budget.spareCores());
-            long deposit = Budget.SLICE_NANOS * (urgency == Urgency.ARCHIVE ? SLICES_WHEN_BEHIND : 1);
-            sliceNanos = Math.max((double) deposit, Budget.SLICE_NANOS * SLICES_A_SPARE_CORE * share);
-            loop.platform.offloadArchive(() -> {
-                long began = loop.platform.cpuNanos();
-                restedAt = began;
-                Runnable next = attempt(urgency, step, then);
-                long nanos = loop.platform.cpuNanos() - began;
-                loop.post(() -> {
-                    loop.budget.charge(urgency, nanos - deposit);
-                    busy = false;
-                    next.run();
-                });
-            });
-            // The budget saves little, so a slice that paid only afterwards would lose all the time that it waited.
-            return deposit;
-        });
+    /** Calls {@code step} until it gives a result. {@code then} gets that on the loop, or null if the job failed. */
+    <T> void run(int shard, Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
+        run(shard, urgency, step, () -> true, then);
     }
 
-    /** For a step that cannot be split, as an upload cannot: called between its pieces, it keeps the step to its share. */
-    void rest() {
-        long now = loop.platform.cpuNanos();
-        if (share < 1) {
-            loop.platform.sleep((long) ((now - restedAt) * (1 / share - 1)));
+    /** The same for a job that also ends, with null, once it is no longer wanted. */
+    <T> void run(int shard, Urgency urgency, Supplier<@Nullable T> step, BooleanSupplier wanted,
+            Consumer<@Nullable T> then) {
+        waiting.add(new Job<>(shard, urgency, step, wanted, then));
+        tick();
+    }
+
+    /** Starts what has waited for a free place, or for the end of a rest after an outage. */
+    void tick() {
+        while (running < atOnce && !waiting.isEmpty() && loop.now() - restUntil >= 0) {
+            running++;
+            loop.later(waiting.remove()::next);
         }
-        restedAt = now;
     }
 
-    /** A small node's loop takes a turn only every 10 ms or so, and one step a turn would archive too little to catch up. */
-    private <T> @Nullable T slice(Supplier<@Nullable T> step) {
-        long began = loop.platform.cpuNanos();
-        while (true) {
-            T result = step.get();
-            long used = loop.platform.cpuNanos() - began;
-            // A clock that stands still, as the simulator's does, could never end the slice.
-            if (result != null || used == 0 || used >= sliceNanos) {
-                return result;
+    /** For a step that cannot be split, as an upload cannot: run between its pieces, by one thread, it keeps the step to its share. */
+    Runnable newPause() {
+        return new Runnable() {
+            private long restedAt = -1;
+
+            @Override
+            public void run() {
+                long now = loop.platform.cpuNanos();
+                if (share < 1 && restedAt >= 0) {
+                    loop.platform.sleep((long) ((now - restedAt) * (1 / share - 1)));
+                }
+                restedAt = now;
+            }
+        };
+    }
+
+    private final class Job<T> {
+        private final ArchiveHealth.Work work;
+        private final Urgency urgency;
+        private final Supplier<@Nullable T> step;
+        private final BooleanSupplier wanted;
+        private final Consumer<@Nullable T> then;
+        private final @Nullable ObjectStore store = loop.platform.archive();
+
+        Job(int shard, Urgency urgency, Supplier<@Nullable T> step, BooleanSupplier wanted,
+                Consumer<@Nullable T> then) {
+            work = new ArchiveHealth.Work(Lane.this, shard);
+            this.urgency = urgency;
+            this.step = step;
+            this.wanted = wanted;
+            this.then = then;
+        }
+
+        private boolean isOver() {
+            return !wanted.getAsBoolean() || !Objects.equals(store, loop.platform.archive());
+        }
+
+        void next() {
+            if (isOver()) {
+                end(null);
+                return;
+            }
+            health.trying(work, true);
+            loop.budget.await(urgency, () -> {
+                share = Math.max(LEAST_SHARE, loop.budget.spareCores());
+                long deposit = Budget.SLICE_NANOS * (urgency == Urgency.ARCHIVE ? SLICES_WHEN_BEHIND : 1);
+                double sliceNanos = Math.max((double) deposit, Budget.SLICE_NANOS * SLICES_A_SPARE_CORE * share);
+                loop.platform.offloadArchive(() -> {
+                    long began = loop.platform.cpuNanos();
+                    Runnable outcome = attempt(sliceNanos);
+                    long nanos = loop.platform.cpuNanos() - began;
+                    loop.post(() -> {
+                        loop.budget.charge(urgency, nanos - deposit);
+                        if (isOver()) {
+                            end(null);
+                        } else {
+                            outcome.run();
+                        }
+                    });
+                });
+                // The budget saves little, so a slice that paid only afterwards would lose all the time that it waited.
+                return deposit;
+            });
+        }
+
+        /** A small node's loop takes a turn only every 10 ms or so, and one step a turn would archive too little to catch up. */
+        private @Nullable T slice(double nanos) {
+            long began = loop.platform.cpuNanos();
+            while (true) {
+                T result = step.get();
+                long used = loop.platform.cpuNanos() - began;
+                // A clock that stands still, as the simulator's does, could never end the slice.
+                if (result != null || used == 0 || used >= nanos) {
+                    return result;
+                }
             }
         }
-    }
 
-    private <T> Runnable attempt(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
-        try {
-            T result = slice(step);
-            return result == null ? () -> run(urgency, step, then) : () -> then.accept(result);
-        } catch (StoreException | DamagedException failure) {
-            return () -> {
-                onFailure.accept(failure);
-                then.accept(null);
-            };
-        } catch (RuntimeException | InternalError unexpected) {
-            // Every member reads the same objects, so an error that one of them causes must not stop the nodes.
-            loop.platform.requestFailed(unexpected);
-            return () -> then.accept(null);
+        private Runnable attempt(double sliceNanos) {
+            try {
+                T result = slice(sliceNanos);
+                return result == null ? this::next : () -> succeed(result);
+            } catch (StoreException failure) {
+                return () -> fail(failure);
+            } catch (MalformedException e) {
+                return () -> fail(StoreException.wrong("base", String.valueOf(e.getMessage())));
+            } catch (DamagedException damage) {
+                if (damage.index() != 0) {
+                    repairs.found(damage);
+                }
+                return () -> end(null);
+            } catch (UncheckedIOException e) {
+                return () -> {
+                    loop.alarm("this node cannot keep its streams' heads, so it trims nothing: " + e.getMessage());
+                    end(null);
+                };
+            } catch (RuntimeException | InternalError unexpected) {
+                // Every member reads the same objects, so an error that one of them causes must not stop the nodes.
+                loop.platform.requestFailed(unexpected);
+                return () -> fail(new StoreException(StoreException.Kind.UNAVAILABLE,
+                        "work on the archive met an unexpected " + unexpected.getClass().getName()));
+            }
+        }
+
+        private void succeed(T result) {
+            health.worked(work);
+            restNanos = 0;
+            end(result);
+        }
+
+        private void fail(StoreException failure) {
+            health.failed(work, failure);
+            if (ArchiveHealth.isOutage(failure)) {
+                restNanos = Math.clamp(2 * restNanos, LEAST_REST_NANOS, MOST_REST_NANOS);
+                restUntil = loop.now() + restNanos;
+            }
+            end(null);
+        }
+
+        private void end(@Nullable T result) {
+            health.trying(work, false);
+            running--;
+            then.accept(result);
+            tick();
         }
     }
 }

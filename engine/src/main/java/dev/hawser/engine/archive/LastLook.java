@@ -5,109 +5,119 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedLog.Piece;
-import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.StoreException;
-import dev.hawser.engine.loop.Loop;
+import dev.hawser.archive.table.TableCheck;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.archive.ObjectId;
-import dev.hawser.protocol.archive.PageRef;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.SealedBatch;
-import dev.hawser.protocol.log.Stretch;
-import dev.hawser.wire.MalformedException;
-import java.util.ArrayList;
+import dev.hawser.protocol.archive.Table;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Comes before a trim. Days may have passed since a volume was certified, so each member reads one piece of it again, before
- * it gives up the first entry of its own copy. It writes a lost volume again, and keeps its copy of a damaged one.
+ * Comes before a trim. Days may have passed since a volume was certified, so each member reads back every byte that is to
+ * replace its own entries, and the tables that lead there. It reads all of a volume before it gives up the first entry, since
+ * only a whole one can be written again.
  */
 final class LastLook {
-    private final Loop loop;
-    private final ShardObjects objects;
-    private final ArchivedLog archived;
-    private final long through;
-    private long next;
+    /** A longer trim is made in parts, so that each follows soon after its reading. */
+    private static final int MOST_VOLUMES = 16;
+    private static final int CACHE_BYTES = 2 << 20;
 
-    LastLook(Loop loop, ShardObjects objects, Base base, PageCache cache, long through) {
-        this.loop = loop;
+    private final Store store;
+    private final ShardObjects objects;
+    private final PageReader pages;
+    private final ArchivedLog archived;
+    private final ArrayDeque<TableCheck> tables = new ArrayDeque<>();
+    private long through;
+    private long next;
+    private int volumes;
+
+    /** {@code through} ends a stored run. */
+    LastLook(Store store, ShardObjects objects, Base base, long through) {
+        this.store = store;
         this.objects = objects;
-        PageReader pages = new PageReader(objects.shard(), objects, cache);
-        archived = new ArchivedLog(loop.cluster(), base, pages, pages);
         this.through = through;
-        next = loop.store.trims().trimmed(objects.shard()) + 1;
+        // A cache of its own, since a page that was read long ago proves nothing of the store.
+        pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
+        archived = new ArchivedLog(objects.cluster(), base, pages, pages);
+        next = store.trims().trimmed(objects.shard()) + 1;
     }
 
-    /** Looks at one volume, and returns whether that was the last. Throws {@link StoreException} if the trim must wait. */
+    /** How far the replica may trim, once the look is over. */
+    long through() {
+        return through;
+    }
+
+    /** An entry of the volume that it is reading. */
+    long place() {
+        return next;
+    }
+
+    /** Returns whether the look is over. Throws {@link StoreException} if the trim must wait. */
     boolean step() {
         if (next <= through) {
-            List<Piece> pieces = archived.restOfVolume(next);
-            if (pieces.getFirst().page().offset() == 0) {
-                look(pieces);
+            readVolume();
+            if (next > through) {
+                queueTables();
             }
-            next = pieces.getLast().last() + 1;
+        } else if (!tables.isEmpty() && tables.element().step()) {
+            tables.remove();
         }
-        return next > through;
+        return next > through && tables.isEmpty();
     }
 
-    private void look(List<Piece> pieces) {
-        // The same piece at each try, or trying again would get past the damage.
-        ObjectId volume = pieces.getFirst().page().object();
-        PageRef page = pieces.get(Math.floorMod(volume.attempt() + 31L * loop.self(), pieces.size())).page();
+    private void readVolume() {
         try {
-            objects.page(page);
+            next = read(archived.restOfVolume(next)) + 1;
         } catch (StoreException failure) {
-            if (failure.kind() == StoreException.Kind.WRONG) {
-                throw StoreException.wrong(objects.name(volume),
-                        "this node keeps its copy, and writes the object again if you delete it");
-            }
-            Volume again = failure.kind() == StoreException.Kind.MISSING ? remake(pieces) : null;
-            if (again == null) {
+            // What has been read may go, and the next trim begins with the failure.
+            if (!endHere()) {
                 throw failure;
             }
-            again.upload(objects, volume.attempt(), () -> {});
-            objects.page(page);
-            loop.post(() -> {
-                loop.platform.log("wrote " + objects.name(volume) + " again");
-                loop.alarm("the archive had lost a volume, which this node has written again; run `archive verify`");
-            });
+        }
+        if (++volumes >= MOST_VOLUMES) {
+            endHere();
         }
     }
 
-    /** Null unless this log gives the very same bytes, since any others would spoil the name. Another member's may. */
-    private @Nullable Volume remake(List<Piece> pieces) {
-        Volume volume = new Volume();
-        long first = next;
-        for (Piece piece : pieces) {
-            Stretch stretch = formsFrom(first).stream().filter(form -> volume.isPage(form, piece.page())).findFirst()
-                    .orElse(null);
-            if (stretch == null) {
-                return null;
-            }
-            volume.add(stretch);
-            first = piece.last() + 1;
-        }
-        return volume;
+    private boolean endHere() {
+        long end = Retention.runEndBy(store, objects.shard(), Math.min(through, next - 1));
+        through = end == 0 ? through : end;
+        return end != 0;
     }
 
-    /** A volume's last entries were cut before the rest of their run had committed. */
-    private List<Stretch> formsFrom(long first) {
-        List<Stretch> forms = new ArrayList<>();
-        Stream.ofNullable(loop.store.copy(objects.shard(), first)).forEach(forms::add);
-        SealedBatch stored = loop.store.run(objects.shard(), first);
-        if (stored != null) {
-            SealedBatch batch = stored.from(first);
-            forms.add(batch);
-            if (batch.entries().size() > 1 && batch.entries().size() <= Run.MAX_ENTRIES) {
-                try {
-                    forms.add(Run.of(loop.cluster(), batch));
-                } catch (MalformedException noRun) {
-                    // Then it was never cut as one.
-                }
+    /** Returns the last index that it has read. */
+    private long read(List<Piece> rest) {
+        boolean isWhole = rest.getFirst().page().offset() == 0;
+        List<Piece> pieces = isWhole
+                ? rest
+                : rest.subList(0, Math.min(rest.size(),
+                        1 + (int) rest.stream().takeWhile(piece -> piece.last() < through).count()));
+        try {
+            objects.requirePages(pieces.stream().map(Piece::page).toList());
+        } catch (StoreException failure) {
+            if (failure.kind() == StoreException.Kind.WRONG && isWhole) {
+                throw new StoreException(failure.kind(), failure.getMessage()
+                        + "; this node keeps its copy, and writes the object again if you move it out of the archive");
             }
+            throw failure;
         }
-        return forms;
+        archived.requireSlots(next, pieces.getLast().last());
+        return pieces.getLast().last();
+    }
+
+    /** Each table is read once, by the first trim that relies on it. One that is lost later follows from the volumes. */
+    private void queueTables() {
+        StoredBase stored = store.trims().base(objects.shard());
+        List<Table> known = stored == null ? List.of() : relied(stored.base(), stored.trimmed().index());
+        relied(archived.base(), through).stream().filter(table -> !known.contains(table))
+                .forEach(table -> tables.add(new TableCheck(pages, table)));
+    }
+
+    private static List<Table> relied(Base base, long trimmed) {
+        long earlier = base.index().stream().filter(table -> table.lastIndex() < trimmed).count();
+        return Stream.concat(base.index().stream().limit(earlier + 1), base.heads().stream()).toList();
     }
 }

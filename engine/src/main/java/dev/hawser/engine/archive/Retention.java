@@ -87,7 +87,7 @@ record Retention(long bytes, long sinceMillis) {
     }
 
     /** A record is kept or given up whole. Returns 0 if no stored run ends by that index. */
-    private static long runEndBy(Store store, int shard, long index) {
+    static long runEndBy(Store store, int shard, long index) {
         Store.Span span = store.span(shard, index);
         long end = span == null ? 0 : span.last() == index ? index : span.first() - 1;
         return end > store.trims().trimmed(shard) ? end : 0;

@@ -8,6 +8,7 @@ import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.LogPosition;
@@ -15,22 +16,34 @@ import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.StoredBase;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replicas their bases: to trim what they have, or to start past what they lack. Nothing else shortens a log. */
 final class Trimmer {
+    /** A trim that fails may have read a whole volume first. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ShardSet set;
     private final Loop loop;
     private final Publisher publisher;
-    private final ArchiveJobs jobs;
-    private final Set<Integer> busy = new HashSet<>();
+    private final Rewriter rewriter;
+    private final Lanes lanes;
+    private final Set<Integer> trimming = new HashSet<>();
+    /** The shards whose replicas wait for a base, or for its heads. */
+    private final Set<Integer> fetching = new HashSet<>();
+    private final Map<Integer, Long> retryAt = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
@@ -39,11 +52,12 @@ final class Trimmer {
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
 
-    Trimmer(ShardSet set, Publisher publisher) {
+    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes) {
         this.set = set;
         loop = set.loop;
         this.publisher = publisher;
-        jobs = new ArchiveJobs(set);
+        this.rewriter = rewriter;
+        this.lanes = lanes;
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
                 .forEach(set.histories.damagedHeads::add);
@@ -53,12 +67,21 @@ final class Trimmer {
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
         ArchiveCertificate certificate = log.archived();
-        if (certificate == null || through > certificate.through() || !publisher.isReady()) {
+        if (certificate == null || through > certificate.through() || !publisher.isReady()
+                || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }
-        fetch(shard, new Preparation(shard.id, certificate, through), base -> {
-            LogPosition trimmed = log.position(through);
-            if (trimmed != null && through > loop.store.trims().trimmed(shard.id)
+        Preparation preparation = new Preparation(shard.id, certificate, through);
+        Supplier<@Nullable Base> job = rewriter.watching(shard.id,
+                new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard)), preparation::place);
+        start(lanes.trims, held != null, shard, job, base -> {
+            trimming.remove(shard.id);
+            if (base == null) {
+                retryAt.put(shard.id, loop.now() + RETRY_NANOS);
+                return;
+            }
+            LogPosition trimmed = log.position(preparation.through());
+            if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
             }
@@ -76,12 +99,13 @@ final class Trimmer {
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             LogResets.goOnFrom(replica, end);
         } else if (LogResets.mayStartFrom(replica, end)) {
-            fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), base -> {
-                if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
-                    rebase(new StoredBase(certificate, base, end));
-                    LogResets.startFrom(replica, base);
-                }
-            });
+            fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), keptNow(shard),
+                    base -> {
+                        if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
+                            rebase(new StoredBase(certificate, base, end));
+                            LogResets.startFrom(replica, base);
+                        }
+                    });
         }
     }
 
@@ -99,41 +123,52 @@ final class Trimmer {
         });
     }
 
-    /** Runs {@code then} once the base has been read, and its heads are on this disk. */
-    private void fetch(HostedShard shard, ArchiveJobs.Work<Base> source, Consumer<Base> then) {
-        start(shard, new HeadsCopy(set.histories, loop.store.trims(), source, keptNow(shard)), then);
+    /** Runs {@code then} once the base has been read, and its heads are on this disk. It waits for no trim. */
+    private void fetch(HostedShard shard, Supplier<@Nullable Base> source, Set<PageRef> kept, Consumer<Base> then) {
+        if (fetching.add(shard.id)) {
+            // Once no trim keeps a sweep waiting, fetches that follow one another must not do so.
+            start(lanes.offers, held != null && lanes.trims.isIdle(), shard,
+                    new HeadsCopy(set.histories, loop.store.trims(), source, kept), base -> {
+                        fetching.remove(shard.id);
+                        if (base != null) {
+                            then.accept(base);
+                        }
+                    });
+        }
     }
 
     /** Reads back what must be in the archive before a trim. */
-    private final class Preparation implements ArchiveJobs.Work<Base> {
+    private final class Preparation implements Supplier<@Nullable Base> {
         private final int shard;
         private final ArchiveCertificate certificate;
-        private final long through;
+        private final long wanted;
         private @Nullable Base base;
         private @Nullable LastLook look;
 
-        Preparation(int shard, ArchiveCertificate certificate, long through) {
+        Preparation(int shard, ArchiveCertificate certificate, long wanted) {
             this.shard = shard;
             this.certificate = certificate;
-            this.through = through;
+            this.wanted = wanted;
         }
 
         @Override
-        public @Nullable Base step() {
+        public @Nullable Base get() {
             if (look != null) {
                 return look.step() ? base : null;
             }
             ShardObjects objects = set.histories.objects(shard);
-            StoredBase stored = loop.store.trims().base(shard);
-            // A node that keeps little trims many times under one certificate, and the first has read it all back.
-            if (stored != null && stored.certificate().isSame(certificate)) {
-                base = stored.base();
-            } else {
-                publisher.publish(certificate);
-                base = objects.base(certificate.statement().base());
-            }
-            look = new LastLook(loop, objects, base, set.histories.volumePages, through);
+            base = objects.base(certificate.statement().base());
+            publisher.publish(certificate);
+            look = new LastLook(loop.store, objects, base, wanted);
             return null;
+        }
+
+        long place() {
+            return look == null ? 0 : look.place();
+        }
+
+        long through() {
+            return Objects.requireNonNull(look).through();
         }
     }
 
@@ -142,28 +177,24 @@ final class Trimmer {
         return stored == null ? Set.of() : Set.copyOf(stored.base().kept());
     }
 
-    private void start(HostedShard shard, HeadsCopy copy, Consumer<Base> then) {
-        if (!busy.add(shard.id)) {
-            return;
-        }
-        Runnable begin = () -> jobs.<Base>start(copy, () -> !shard.isDropped(), base -> {
-            busy.remove(shard.id);
+    /** All that is stored must be archived in the end, as it must be indexed, so it has the same urgency. */
+    private void start(Lane lane, boolean afterSweep, HostedShard shard, Supplier<@Nullable Base> job,
+            Consumer<@Nullable Base> then) {
+        Runnable begin = () -> lane.<Base>run(shard.id, Urgency.INDEX, job, () -> !shard.isDropped(), base -> {
             sweepDue = true;
-            if (base != null && !shard.isDropped()) {
-                then.accept(base);
-            }
+            then.accept(base);
             sweepWhenIdle();
         });
-        if (held == null) {
-            begin.run();
-        } else {
+        if (held != null && afterSweep) {
             held.add(begin);
+        } else {
+            begin.run();
         }
     }
 
     private void sweepWhenIdle() {
         List<Runnable> waiting = held;
-        if (waiting != null && !sweeping && unsynced == 0 && jobs.isIdle()) {
+        if (waiting != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()) {
             sweeping = true;
             loop.offload(this::sweep, swept -> {
                 sweeping = false;
@@ -182,7 +213,6 @@ final class Trimmer {
         if (held == null && (sweepDue || droppedAny)) {
             held = new ArrayList<>();
         }
-        jobs.tick();
         sweepWhenIdle();
     }
 
@@ -202,7 +232,7 @@ final class Trimmer {
             if (shard == null || stored == null) {
                 set.histories.damagedHeads.remove(id);
             } else {
-                start(shard, new HeadsCopy(set.histories, loop.store.trims(), stored::base, Set.of()),
+                fetch(shard, stored::base, Set.of(),
                         _ -> set.histories.damagedHeads.remove(id));
             }
         }

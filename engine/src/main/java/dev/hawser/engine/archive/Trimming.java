@@ -41,10 +41,10 @@ final class Trimming {
     private boolean looking;
     private int hosted;
 
-    Trimming(ShardSet set, Proofs proofs, Publisher publisher) {
+    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes) {
         this.set = set;
         loop = set.loop;
-        trimmer = new Trimmer(set, publisher);
+        trimmer = new Trimmer(set, publisher, rewriter, lanes);
         offers = new BaseOffers(set, proofs);
         set.host.offerBasesWith(offers::offer);
         set.repairs.tell(this::onDamage);

@@ -28,7 +28,7 @@ final class Unarchived {
         }
     }
 
-    /** The entries after the newest certificate, as far as they have been looked at. */
+    /** The entries that a restore would lose, as far as they have been looked at. */
     record Look(long after, long through, long firstEventMillis) {
         static final long NO_EVENT = Long.MIN_VALUE;
 
@@ -44,6 +44,12 @@ final class Unarchived {
     /** The base of the newest certificate that has been read back from the store. */
     @Nullable
     Base published;
+    /** Whether a flush has come since then. */
+    boolean readsAgain;
+    boolean isLooking;
+    /** Whether an upload since the newest certificate has not read back. */
+    boolean nameIsSpoilt;
+    final long ledSince;
     long retryAt;
     /** How many proposals in a row have found no majority. */
     int abandoned;
@@ -52,6 +58,7 @@ final class Unarchived {
     Long waitingSince;
 
     Unarchived(long now) {
+        ledSince = now;
         retryAt = now;
     }
 }

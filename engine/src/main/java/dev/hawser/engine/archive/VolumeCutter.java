@@ -6,6 +6,7 @@ import dev.hawser.archive.shard.Volume;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
@@ -24,17 +25,21 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final @Nullable ArchiveCertificate newest;
     private final long committed;
     private final long mostBytes;
-    private final Lane lane;
+    private final Runnable pause;
+    private final Volume filling;
+    private final boolean nameIsSpoilt;
     private long next;
     private @Nullable Base previous;
     private @Nullable BaseBuilder builder;
 
-    VolumeCutter(Loop loop, Lane lane, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest,
-            long committed,
-            long mostBytes) {
+    /** @param nameIsSpoilt whether an earlier try may have left a bad upload under the volume's usual name */
+    VolumeCutter(Loop loop, Runnable pause, Volume filling, Proofs proofs, ShardObjects objects,
+            @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt) {
         this.loop = loop;
-        this.lane = lane;
-        lane.volume.clear();
+        this.pause = pause;
+        this.filling = filling;
+        this.nameIsSpoilt = nameIsSpoilt;
+        filling.clear();
         this.proofs = proofs;
         this.objects = objects;
         this.newest = newest;
@@ -48,21 +53,22 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         if (builder != null) {
             return builder.step();
         }
-        Volume filling = lane.volume;
         if (newest != null && previous == null) {
             // First, so that no log is read for a store that is down.
             previous = objects.base(newest.statement().base());
         } else if (next <= committed && filling.weight() < mostBytes) {
-            fill(filling);
+            fill();
         } else {
-            long attempt = loop.platform.random().nextLong();
-            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt, lane::rest),
+            long attempt = nameIsSpoilt
+                    ? loop.platform.random().nextLong()
+                    : filling.usualAttempt(previous == null ? Hash.ZERO : previous.digest());
+            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt, pause),
                     proofs::verifies, filling);
         }
         return null;
     }
 
-    private void fill(Volume filling) {
+    private void fill() {
         long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
         while (next <= committed && filling.weight() < until) {
             // A spoilt record would fail every volume's read-back. Read by itself, it is found and repaired.

@@ -5,33 +5,38 @@ import dev.hawser.archive.catalog.DirectoryPacks;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.engine.replicas.ShardSet;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** Puts in the archive what a restore starts from: the directory, and each shard's certificates. */
 public final class Publisher {
-    /**
-     * How far the archive has the directory, as this node has read it back.
-     *
-     * @param trouble why it has no more; empty if the last try succeeded
-     */
-    public record Progress(long version, String trouble) {}
+    /** Reads all of the directory's objects back once more, and writes again any that is lost or damaged. */
+    public final class Rereading {
+        private final DirectoryPacks again = new DirectoryPacks(catalog());
+        private final NavigableSet<Long> ends = sync.stored().ends().headSet(loop.directory.version(), true);
+
+        /** Returns whether it is over. It waits for the store, and throws {@link StoreException}. */
+        public boolean step() {
+            boolean over = again.publishSome(genesis, ends, Publisher.this::delta, loop.platform.random());
+            if (over) {
+                requireListed(again.catalog());
+            }
+            return over;
+        }
+    }
+
+    private record Progress(ObjectStore store, long version) {}
 
     private final Loop loop;
-    private final ShardSet shards;
     private final DirectorySync sync;
     private final byte[] genesis;
     private @Nullable DirectoryPacks packs;
-    private volatile @Nullable ObjectStore publishedTo;
-    private volatile Progress progress = new Progress(0, "");
-    private boolean busy;
+    private boolean listed;
+    private volatile @Nullable Progress progress;
 
-    public Publisher(Loop loop, ShardSet shards, DirectorySync sync) {
+    public Publisher(Loop loop, DirectorySync sync) {
         this.loop = loop;
-        this.shards = shards;
         this.sync = sync;
         genesis = loop.directory.genesis().encode();
     }
@@ -49,25 +54,41 @@ public final class Publisher {
         publishDirectory().put(certificate, loop.platform.random());
     }
 
-    private synchronized Catalog publishDirectory() {
+    /** The same for the directory alone. */
+    public synchronized Catalog publishDirectory() {
+        Catalog catalog = catalog();
+        if (packs == null || !packs.catalog().equals(catalog)) {
+            packs = new DirectoryPacks(catalog);
+            listed = false;
+            progress = null;
+        }
+        long version = packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random());
+        if (!listed) {
+            requireListed(catalog);
+            listed = true;
+        }
+        progress = new Progress(catalog.store(), version);
+        return catalog;
+    }
+
+    /** The archive must have been set. */
+    public Rereading reread() {
+        return new Rereading();
+    }
+
+    private Catalog catalog() {
         ObjectStore store = loop.platform.archive();
         if (store == null) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node has yet to hear where the archive is");
         }
-        Catalog catalog = new Catalog(store, loop.directory.eras().term());
-        if (packs == null || !packs.catalog().equals(catalog)) {
-            packs = new DirectoryPacks(catalog);
-            progress = new Progress(0, "");
-            publishedTo = store;
+        return new Catalog(store, loop.directory.eras().term());
+    }
+
+    /** A restore finds everything by listing, so nothing may be trimmed into a store that cannot list. */
+    private static void requireListed(Catalog catalog) {
+        if (!Catalog.all(catalog.store()).contains(catalog)) {
+            throw StoreException.wrong("listing", "it lacks the genesis, so nothing could be restored");
         }
-        try {
-            progress = new Progress(packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random()),
-                    "");
-        } catch (StoreException failure) {
-            progress = new Progress(progress.version, String.valueOf(failure.getMessage()));
-            throw failure;
-        }
-        return catalog;
     }
 
     private byte[] delta(long end) {
@@ -79,30 +100,9 @@ public final class Publisher {
         return delta;
     }
 
-    /** From any thread. */
-    public Progress progress() {
-        ObjectStore store = publishedTo;
-        return store != null && store.equals(loop.platform.archive()) ? progress : new Progress(0, "");
-    }
-
-    /** The directory's leader waits for no volume, since a restore would bring back a key whose revocation it lacks. */
-    public void eachSecond() {
-        HostedShard directory = shards.get(Shards.DIRECTORY);
-        boolean leads = directory != null && directory.replica.leads();
-        // Any node whose last try failed tries again, so that its trouble ends when the store's does.
-        boolean due = (leads && progress().version < loop.directory.version()) || !progress().trouble.isEmpty();
-        if (busy || !due || !isReady() || loop.platform.archive() == null) {
-            return;
-        }
-        busy = true;
-        loop.platform.offloadArchive(() -> {
-            try {
-                publishDirectory();
-            } catch (StoreException failure) {
-                // Its progress says so, and the next second tries again.
-            } finally {
-                loop.post(() -> busy = false);
-            }
-        });
+    /** How far the archive has the directory, as this node has read it back. From any thread. */
+    public long version() {
+        Progress last = progress;
+        return last != null && last.store.equals(loop.platform.archive()) ? last.version : 0;
     }
 }

@@ -30,8 +30,10 @@ final class StoredDeltas {
     void add(Delta delta) {
         WireWriter out = new WireWriter();
         delta.write(out);
-        found(loop.store.directoryRecordCount(), delta);
+        int note = loop.store.directoryRecordCount();
+        // First, since other threads read a note as soon as they find its number.
         loop.store.addDirectoryRecord(out.toBytes());
+        found(note, delta);
     }
 
     void found(int note, Delta delta) {

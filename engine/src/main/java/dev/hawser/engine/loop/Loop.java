@@ -154,6 +154,13 @@ public final class Loop extends LoopView {
         }
     }
 
+    /** Withdraws an alarm, if it was raised. */
+    public void mended(String alarm) {
+        if (alarms.remove(alarm)) {
+            platform.mended(alarm);
+        }
+    }
+
     @Override
     public Reply.Failure requestFailed(Throwable cause) {
         failedRequest.set(true);

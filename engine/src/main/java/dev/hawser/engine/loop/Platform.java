@@ -43,11 +43,11 @@ public interface Platform {
         offload(true, task);
     }
 
-    /** The store that the directory names now, or null if it names none. From any thread; only its calls wait. */
+    /** The store that the directory names now, or null if it names none. From any thread; only its calls wait, and they fail if they are late. */
     @Nullable
     ObjectStore archive();
 
-    /** Runs the node's own work on the archive, on threads that a slow store may hold for as long as it likes. */
+    /** Runs the node's own work on the archive, on threads that may wait for the store, one for each task. */
     void offloadArchive(Runnable task);
 
     /** Makes a task of {@link #offloadArchive(Runnable)} wait. */
@@ -84,6 +84,9 @@ public interface Platform {
 
     /** Tells the operator of something that needs attention. */
     void alarm(String message);
+
+    /** Withdraws an alarm whose cause is over. */
+    default void mended(String alarm) {}
 
     /** Tells the operator of an error that failed one request, and that no input should cause. From any thread. */
     void requestFailed(Throwable cause);

@@ -24,6 +24,8 @@ public final class NodeThreads implements AutoCloseable {
     private static final int ROOMY_CORES = 8;
     /** They mostly wait: a read of S3 takes 100 to 200 ms. */
     private static final int ARCHIVE_READERS = 16;
+    /** More than a node's jobs that can run at once, so that none waits for another's call to the store. */
+    private static final int ARCHIVE_WORKERS = 16;
     private static final int ARCHIVE_READS_EACH = 1024;
 
     private final EventLoopGroup network;
@@ -51,7 +53,7 @@ public final class NodeThreads implements AutoCloseable {
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
-        archiveWork = pool(LowPriority.of(new DefaultThreadFactory("hawser-archive", true)), Math.min(2 * nodes, 16));
+        archiveWork = pool(LowPriority.of(new DefaultThreadFactory("hawser-archive", true)), ARCHIVE_WORKERS);
         network = Sockets.loops("hawser-net", networkThreads);
         // A replica set's four links do not share an odd number evenly.
         int linkThreads = engineThreads == 0 ? 0 : networkThreads / 2 * 2;
@@ -116,7 +118,7 @@ public final class NodeThreads implements AutoCloseable {
         return task -> bulkInTurns.execute(payer, task);
     }
 
-    /** For a node's own calls to the archive, which may never return. */
+    /** For a node's own calls to the archive, which may be slow. */
     public Executor archiveWork() {
         return archiveWork;
     }

@@ -348,6 +348,11 @@ public final class Boot implements Platform {
     }
 
     @Override
+    public void mended(String alarm) {
+        alarms.remove(alarm);
+    }
+
+    @Override
     public void alarm(String message) {
         world.trace(() -> this + " raises an alarm: " + message);
         alarms.add(message);

@@ -67,16 +67,16 @@ class TrimmingTest {
         });
     }
 
-    private static List<Machine> members(Stage s) {
+    static List<Machine> members(Stage s) {
         return s.world.history.configuration(0).voters().stream().map(s.world::machine)
                 .filter(machine -> machine.boot() != null).toList();
     }
 
-    private static long trimmed(Machine machine) {
+    static long trimmed(Machine machine) {
         return machine.boot().store().trims().trimmed(0);
     }
 
-    private static Reply.Appended commit(Stage s, Request.Append append) {
+    static Reply.Appended commit(Stage s, Request.Append append) {
         return s.commit(members(s), append);
     }
 
@@ -87,7 +87,7 @@ class TrimmingTest {
     }
 
     /** Commits some events, and waits until every running member has trimmed them all. */
-    private static void trimAll(Stage s, int events) {
+    static void trimAll(Stage s, int events) {
         IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
         // A certificate can commit together with the last event, and needs no volume of its own.
         long last = s.world.history.log(0).reversed().stream().map(fact -> fact.entry)
@@ -95,7 +95,7 @@ class TrimmingTest {
         s.within(60 * SECOND, "all is trimmed", () -> members(s).stream().allMatch(member -> trimmed(member) >= last));
     }
 
-    private static void assertNothingIsTrimmed(Stage s, long before) {
+    static void assertNothingIsTrimmed(Stage s, long before) {
         s.never(15 * SECOND, "a replica trims", () -> members(s).stream().anyMatch(member -> trimmed(member) > before));
     }
 
@@ -312,7 +312,7 @@ class TrimmingTest {
         });
     }
 
-    private static Map<String, byte[]> objects(Stage s) {
+    static Map<String, byte[]> objects(Stage s) {
         return ((MemoryStore) s.world.archive.faultless()).objects();
     }
 
@@ -400,12 +400,12 @@ class TrimmingTest {
         play(s -> {
             trimAll(s, 10);
             ArchiveCertificate old = s.replica(s.a).log().archived();
+            s.dam(Message.CertifySeal.class, s.a, s.b, s.c);
             s.rotate(s.a, s.b, s.c);
             s.recover();
             Machine leader = s.leader(members(s));
             Machine emptied = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
             s.assertRejected(Rejection.RETIRED_KEY, leader.signer(), emptied, new Message.BaseOffer(0, old));
-            s.dam(Message.CertifySeal.class, s.a, s.b, s.c);
             emptied.wipe();
             emptied.start();
             s.recover();
@@ -495,7 +495,7 @@ class TrimmingTest {
         });
     }
 
-    private static boolean isFull(Machine machine) {
+    static boolean isFull(Machine machine) {
         return machine.boot().store().health() == Store.Health.FULL;
     }
 

@@ -1,0 +1,34 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.engine.replicas.ShardSet;
+import java.util.stream.Stream;
+
+/** Each kind of work on the archive has a lane of its own, so that none waits for another. A job that holds a volume runs alone. */
+final class Lanes {
+    /** A member that waits for its base counts in no majority. */
+    final Lane offers;
+    /** Publishing the directory, and reading it back for a flush. */
+    final Lane directory;
+    /** Reads only this node's log, so that the lag is known while the store hangs. */
+    final Lane looks;
+    final Lane cuts;
+    final Lane checks;
+    final Lane trims;
+    final Lane rewrites;
+    final Lane scrubs;
+
+    Lanes(ShardSet set) {
+        offers = new Lane(set, 4);
+        directory = new Lane(set, 2);
+        looks = new Lane(set, 1);
+        cuts = new Lane(set, 1);
+        checks = new Lane(set, 1);
+        trims = new Lane(set, Math.clamp((int) set.loop.settings.cores() / 2, 2, 4));
+        rewrites = new Lane(set, 1);
+        scrubs = new Lane(set, 1);
+    }
+
+    void eachSecond() {
+        Stream.of(offers, directory, looks, cuts, checks, trims, rewrites, scrubs).forEach(Lane::tick);
+    }
+}

@@ -1,0 +1,238 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.TrimmingTest.assertNothingIsTrimmed;
+import static dev.hawser.sim.scenarios.TrimmingTest.commit;
+import static dev.hawser.sim.scenarios.TrimmingTest.members;
+import static dev.hawser.sim.scenarios.TrimmingTest.objects;
+import static dev.hawser.sim.scenarios.TrimmingTest.trimAll;
+import static dev.hawser.sim.scenarios.TrimmingTest.trimmed;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.engine.archive.ArchiveReport;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that loses, damages or withholds what the nodes still have. */
+class FailingStoreTest {
+    private static final String VOLUME = "shards/0/\\w{16}-0";
+
+    /** The script begins with 21 events in the archive, and none trimmed. */
+    private static void play(BiConsumer<Stage, Archivist> script) {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            archive(s, archivist, 20);
+            script.accept(s, archivist);
+            s.world.archive.heal();
+        });
+    }
+
+    private static void archive(Stage s, Archivist archivist, int events) {
+        IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
+        archivist.flushAll();
+    }
+
+    private static void restart(Stage s, List<Machine> machines) {
+        for (Machine machine : machines) {
+            machine.kill();
+            machine.start();
+            s.recover();
+        }
+    }
+
+    private static void keepNothing(Stage s) {
+        s.world.localRetentionBytes = 1;
+        restart(s, members(s));
+    }
+
+    private static String first(Stage s, String pattern) {
+        return objects(s).keySet().stream().filter(name -> name.matches(pattern)).findFirst().orElseThrow();
+    }
+
+    private static ArchiveReport report(Stage s, Machine machine) {
+        Future<ArchiveReport> report = machine.boot().engine().archiveReport();
+        s.until("it reports", report::isDone);
+        return report.resultNow();
+    }
+
+    /** The last objects hold the index and the heads. */
+    @ParameterizedTest
+    @ValueSource(strings = {VOLUME, "shards/0/\\w{16}-1", "shards/0/\\w{16}-2"})
+    void oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain(String object) {
+        play((s, _) -> {
+            String name = first(s, object);
+            byte[] sound = objects(s).get(name).clone();
+            objects(s).get(name)[sound.length / 3] ^= 1;
+            keepNothing(s);
+            assertNothingIsTrimmed(s, 0);
+            objects(s).remove(name);
+            trimAll(s, 1);
+            assertArrayEquals(sound, objects(s).get(name));
+            assertEquals(22, s.read(s.a, null).events().size());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {VOLUME, "shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*",
+            "eras/.*/certificates/.*"})
+    void whatIsLostIsWrittenAgainThoughNoTrimIsDue(String object) {
+        play((s, _) -> {
+            String name = first(s, object);
+            byte[] lost = objects(s).remove(name);
+            s.within(75 * SECOND, "it is back", () -> objects(s).containsKey(name));
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*", "eras/.*/certificates/.*"})
+    void aFlushLeavesWhatARestoreStartsFrom(String object) {
+        play((s, archivist) -> {
+            String name = first(s, object);
+            objects(s).remove(name);
+            archivist.flushAll();
+            assertTrue(objects(s).containsKey(name));
+        });
+    }
+
+    /** No node remembers the lost bases, and the runs that the volumes ended in have since been completed. */
+    @Test
+    void archivingGoesOnAfterTheStoreHasLostItsLastWrites() {
+        play((s, archivist) -> {
+            Set<String> kept = Set.copyOf(objects(s).keySet());
+            archive(s, archivist, 70);
+            archive(s, archivist, 3);
+            Map<String, byte[]> lost = new TreeMap<>(objects(s));
+            lost.keySet().removeIf(name -> kept.contains(name) || name.contains("/directory/"));
+            objects(s).keySet().removeAll(lost.keySet());
+            IntStream.range(0, 70).forEach(_ -> commit(s, s.newAppend()));
+            restart(s, members(s));
+
+            archivist.flushAll();
+            lost.forEach((name, bytes) -> assertArrayEquals(bytes, objects(s).get(name), name));
+        });
+    }
+
+    @Test
+    void nothingIsTrimmedIntoAStoreThatCannotBeListed() {
+        play((s, _) -> {
+            s.world.archive.unlist(_ -> true);
+            keepNothing(s);
+            assertNothingIsTrimmed(s, 0);
+            s.world.archive.heal();
+            trimAll(s, 1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVolumeLagsUntilItsCertificateIsPublished(boolean restarts) {
+        play((s, archivist) -> {
+            Machine leader = s.leader(members(s));
+            commit(s, s.newAppend());
+            long last = s.committed(leader);
+            var _ = leader.boot().engine().archiveFlush(0);
+            s.until("a seal is on its way", () -> objects(s).keySet().stream().filter(name -> name.contains("base-"))
+                    .count() == 2);
+            s.world.archive.set(Fault.FULL, 1);
+            s.until("it is certified", () -> s.replica(leader).log().archived().through() >= last);
+            if (restarts) {
+                restart(s, members(s));
+            }
+            s.run(5 * SECOND);
+            ArchiveReport.Shard shard = report(s, s.leader(members(s))).shards().getFirst();
+            assertTrue(shard.waitingBytes() > 0 && shard.waitingMillis() >= 5000, shard::toString);
+
+            s.world.archive.heal();
+            archivist.flushAll();
+            assertEquals(0, report(s, s.leader(members(s))).shards().getFirst().waitingMillis());
+        });
+    }
+
+    /** Its own trim cannot publish the directory, and tries again and again. */
+    @Test
+    void aMemberThatWaitsForABaseDoesNotWaitForATrim() {
+        play((s, _) -> {
+            Machine leader = s.leader(members(s));
+            Machine away = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            s.world.localRetentionBytes = 1;
+            restart(s, members(s).stream().filter(member -> !member.equals(away)).toList());
+            s.run(3 * SECOND);
+            away.kill();
+            trimAll(s, 30);
+            long end = trimmed(members(s).getFirst());
+            Stage.Dam offers = s.dam(Message.BaseOffer.class, away);
+            s.world.archive.hide(name -> name.contains("/directory/")).set(Fault.FULL, 1);
+            away.start();
+            s.run(30 * SECOND);
+            assertEquals(0, trimmed(away));
+            offers.remove();
+            s.within(3 * SECOND, "it has its base", () -> trimmed(away) >= end);
+        });
+    }
+
+    @Test
+    void aFullMemberHoldsUpNoVolume() {
+        play((s, _) -> {
+            keepNothing(s);
+            Machine leader = s.leader(members(s));
+            Machine full = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            trimAll(s, 1);
+            full.disk.setCapacity(full.disk.usedBytes());
+            while (!TrimmingTest.isFull(full)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            s.dam(Message.BaseOffer.class, full);
+            s.run(20 * SECOND);
+            for (int volume = 0; volume < 10; volume++) {
+                commit(s, s.newAppend());
+                long last = s.committed(leader);
+                s.within(10 * SECOND, "it is certified", () -> s.replica(leader).log().archived().through() >= last);
+            }
+            full.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    /** A restore cannot tell an end under retired keys from a thief's. */
+    @Test
+    void aQuietShardIsCertifiedAgainAfterARotation() {
+        play((s, _) -> {
+            long before = s.replica(s.a).log().archived().through();
+            s.rotate(s.a, s.b, s.c);
+            s.within(30 * SECOND, "it is certified again", () -> s.replica(s.a).log().archived().through() > before);
+        });
+    }
+
+    @Test
+    void theAlarmOfAnOutageEndsWithIt() {
+        play((s, _) -> {
+            s.world.archive.set(Fault.DOWN, 1);
+            keepNothing(s);
+            s.within(60 * SECOND, "there is an alarm", () -> hasOutageAlarm(s));
+            s.world.archive.heal();
+            s.within(45 * SECOND, "it is withdrawn", () -> !hasOutageAlarm(s));
+        });
+    }
+
+    private static boolean hasOutageAlarm(Stage s) {
+        return members(s).stream().anyMatch(member -> member.boot().alarms().toString().contains("archive is failing"));
+    }
+}
