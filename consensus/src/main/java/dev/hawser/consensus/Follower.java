@@ -17,6 +17,7 @@ import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,11 @@ final class Follower implements Role {
             return null;
         } else if (fresh.isEmpty()) {
             replica.ackSoon();
+        }
+        if (!fresh.isEmpty() && fresh.getFirst().firstIndex() <= log.lastIndex()
+                && fresh.getLast().last().term() <= log.lastTerm()) {
+            // One of two histories of a term is forged, and only the leader says which.
+            LogResets.stopCounting(replica);
         }
         agreed = Math.max(agreed, batches.getLast().last().index());
         long stillSynced = split == null ? 0 : Math.min(log.syncedIndex(), fresh.getFirst().firstIndex() - 1);
@@ -237,6 +243,10 @@ final class Follower implements Role {
     /** Entries give way only to a chain that reaches a later term than theirs: its election proves them uncommitted. */
     private @Nullable Rejection checkReplacement(Peer from, List<SealedBatch> batches, long before) {
         SealedBatch batch = batches.getFirst();
+        LogPosition elected = Objects.requireNonNull(replica.hardState().proof()).ballot().last();
+        if (batch.firstIndex() <= elected.index() && log.holds(elected)) {
+            return Rejection.CONFLICT; // The leader was elected on these very entries.
+        }
         for (Entry theirs : batch.entries()) {
             LogPosition mine = log.position(theirs.index());
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()

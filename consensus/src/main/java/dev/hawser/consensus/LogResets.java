@@ -22,9 +22,14 @@ public final class LogResets {
             Roles.withdrew(replica);
             log.loseAfter(index, tip);
             replica.logWasReset();
-            replica.save(replica.hardState().withLostData(true));
-            replica.incarnationState().startOver();
+            stopCounting(replica);
         }
+    }
+
+    /** For a replica that gives up entries which it may have acked, and which nothing proves uncommitted. */
+    static void stopCounting(Replica replica) {
+        replica.save(replica.hardState().withLostData(true));
+        replica.incarnationState().startOver();
     }
 
     /** Whether the replica lacks a position that is proved to be committed, and could start its log there. */

@@ -10,19 +10,15 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
-import dev.hawser.storage.StoredBase;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces entries that are found damaged on this disk with a peer's copy, and supplies such copies to peers. */
@@ -172,25 +168,41 @@ public final class Repairs {
     }
 
     void onRepairResponse(int from, SealedBatch batch) {
-        Predicate<Place> covered = place -> place.shard == batch.shard() && place.index >= batch.first().index()
-                && place.index <= batch.last().index();
-        if (wanted.keySet().stream().noneMatch(covered) || checking == MAX_WANTED) {
+        List<Place> covered = wanted.keySet().stream().filter(place -> place.shard == batch.shard()
+                && place.index >= batch.first().index() && place.index <= batch.last().index()).toList();
+        if (covered.isEmpty() || checking == MAX_WANTED) {
             return;
         }
         checking++;
-        loop.offload(Urgency.REDUNDANCY, () -> leaderOf(batch), leader -> {
+        long last = covered.stream().mapToLong(Place::index).max().orElseThrow();
+        loop.offload(Urgency.REDUNDANCY, () -> sealerOf(batch, last), sealer -> {
             checking--;
-            if (leader == 0) {
+            // The hashes do not cover the seal, and a batch under a wrong one could never be sent on or audited.
+            if (sealer.node() == 0) {
                 return;
-            }
-            // The hashes do not cover the seal, and a sealed batch under any other node's could never be sent on or audited.
-            if (batch.seal().node() != leader) {
+            } else if (batch.seal().node() != sealer.node()) {
                 loop.counters.rejections().count(from, Rejection.NOT_LEADER);
+            } else if (batch.seal().signer().rank() < sealer.leastRank()) {
+                loop.counters.rejections().count(from, Rejection.RETIRED_KEY);
             } else {
-                wanted.keySet().stream().filter(covered).toList().forEach(place -> patch(place, batch, from));
+                covered.forEach(place -> patch(place, batch, from));
+                Place next = new Place(batch.shard(), batch.last().index() + 1);
+                if (sealer.leastRank() > 0 && wanted.containsKey(next)) {
+                    ask(next); // Its copy may have been let go for want of this one.
+                }
                 wantMore();
             }
         });
+    }
+
+    private RightfulSealer sealerOf(SealedBatch batch, long index) {
+        try {
+            return RightfulSealer.of(loop, batch, index);
+        } catch (DamagedException damage) {
+            // Past the limit too, since all that is wanted may be waiting for this entry.
+            loop.post(() -> want(damage));
+            return RightfulSealer.UNKNOWN;
+        }
     }
 
     /** A true batch may not serve yet: the peer may have cut its log elsewhere, past what is committed here. */
@@ -208,34 +220,6 @@ public final class Repairs {
         Store.Slot own = loop.store.slot(place.shard, place.index);
         if (own != null && !own.position().equals(batch.from(place.index).first().position())) {
             loop.counters.rejections().count(from, Rejection.CONFLICT);
-        }
-    }
-
-    /** Who led the batch's term, as the first entry of that term in this log says; 0 if that cannot be read. */
-    private int leaderOf(SealedBatch batch) {
-        try {
-            StoredBase stored = loop.store.trims().base(batch.shard());
-            long opening = stored == null ? 1 : stored.trimmed().index() + 1;
-            for (long end = batch.first().index(); opening < end;) {
-                long middle = (opening + end) >>> 1;
-                Store.Slot slot = loop.store.slot(batch.shard(), middle);
-                if (slot != null && slot.position().term() < batch.first().term()) {
-                    opening = middle + 1;
-                } else {
-                    end = middle;
-                }
-            }
-            Entry entry = opening == batch.first().index() ? batch.first() : loop.store.entry(batch.shard(), opening);
-            if (stored != null && stored.base().control().term() == batch.first().term()) {
-                entry = stored.base().control();
-            }
-            return entry != null && entry.body() instanceof ControlEntry controlEntry
-                    ? controlEntry.proof().ballot().candidate()
-                    : 0;
-        } catch (DamagedException damage) {
-            // Past the limit too, since all that is wanted may be waiting for this entry.
-            loop.post(() -> want(damage));
-            return 0;
         }
     }
 }

@@ -51,6 +51,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each forgery is counted under its own reason and its sender, and changes no field of any replica. */
 class HostilePeerTest {
@@ -282,9 +284,14 @@ class HostilePeerTest {
         });
     }
 
-    @Test
-    void aCopyUnderAnotherMembersSealRepairsNothing() {
+    /** The wrong seal is another member's, or by a key that the leader had given up by then. */
+    @ParameterizedTest
+    @EnumSource(names = {"NOT_LEADER", "RETIRED_KEY"})
+    void aCopyUnderAWrongSealRepairsNothing(Rejection reason) {
         Stage.play(s -> {
+            Signer wrong = reason == Rejection.NOT_LEADER ? s.e.signer() : s.a.signer();
+            s.rotate(s.a);
+            s.commit(s.a);
             Request.Append victim = s.newAppend();
             s.commit(s.nodes, victim);
             SealedBatch batch = s.a.boot().store().run(0, s.last(s.a).index());
@@ -296,10 +303,11 @@ class HostilePeerTest {
             assertRefused(s.ask(s.b, s.newRead(null)), ErrorCode.UNAVAILABLE);
             s.until("B asks for a copy", () -> !copies.held.isEmpty());
 
+            long rejected = s.b.boot().engine().counters().rejections().total(reason);
             s.deliver(s.e, s.b, new Message.RepairResponse(0,
-                    new SealedBatch(batch.entries(), s.e.signer().seal(batch.last().hash()))));
+                    new SealedBatch(batch.entries(), wrong.seal(batch.last().hash()))));
             s.until("it is rejected",
-                    () -> s.b.boot().engine().counters().rejections().total(Rejection.NOT_LEADER) == 1);
+                    () -> s.b.boot().engine().counters().rejections().total(reason) == rejected + 1);
             assertEquals(0, s.world.timesReached(Landmark.ENTRY_REPAIRED));
             copies.release();
             s.untilReached(Landmark.ENTRY_REPAIRED);

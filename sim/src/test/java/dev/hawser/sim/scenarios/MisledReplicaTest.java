@@ -116,6 +116,47 @@ class MisledReplicaTest {
         });
     }
 
+    /** C has acked an entry that has committed, and has not heard that it has. Its sealer's key is then retired. */
+    private static SealedBatch rivalOfAnAckedEntry(Stage s) {
+        s.settle();
+        Signer old = s.a.signer();
+        LogPosition before = s.last(s.c);
+        s.dam((_, to, message) -> to == s.c.node && message instanceof Message.ForShard bound && bound.shard() == 0
+                && !(message instanceof Message.AnnounceTerm) && !s.last(s.c).equals(before));
+        s.commit(s.a);
+        s.assume(s.last(s.c).equals(s.last(s.a)) && s.committed(s.c) == before.index());
+        SealedBatch rival = s.forger.batch(old, 0, before.term(), before, s.forger.eventBatch(Stage.TENANT, "forged"));
+        s.world.history.tolerate(rival.first());
+        return rival;
+    }
+
+    @Test
+    void aReplicaThatGivesUpAnAckedEntryOnItsLeadersWordNoLongerCounts() {
+        Stage.play(s -> {
+            SealedBatch rival = rivalOfAnAckedEntry(s);
+            s.operator.rotateKeys(Stage.ids(s.a));
+            s.until("C has heard",
+                    () -> s.c.boot().engine().directory().isRetired(s.a.node, rival.seal().signer().rank()));
+            s.assume(s.replica(s.c).term() == rival.first().term());
+            s.c.markBehind();
+            s.deliver(s.a, s.c, new Message.Append(0, rival.first().term(), List.of(rival)));
+            s.until("C takes the forgery", () -> s.last(s.c).equals(rival.end()));
+            assertEquals(RecoveryStatus.EMPTY, s.replica(s.c).incarnation().recoveryStatus());
+        });
+    }
+
+    @Test
+    void aLeaderCannotReplaceTheEntriesThatItWasElectedOn() {
+        Stage.play(s -> {
+            SealedBatch rival = rivalOfAnAckedEntry(s);
+            s.operator.revokeKey(s.a);
+            Machine next = s.leader(List.of(s.b, s.d, s.e));
+            s.until("C follows it", () -> s.replica(s.c).leader() == next.node);
+            s.assertRejected(Rejection.CONFLICT, next.signer(), s.c,
+                    new Message.Append(0, s.replica(s.c).term(), List.of(rival)));
+        });
+    }
+
     /** With pre-votes alone the term has no leader. The shard is idle, so only its leader's probes reach E. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
