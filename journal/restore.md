@@ -42,7 +42,7 @@ that its reader then had nowhere to go but the start, which may be years back. S
 - **The newest era wins** was the first rule. A drill against the real archive would then make every later restore go back to the day
   of the drill, silently. Now an older era that went on past its cut means two histories, and the operator must choose.
 - **The era's order is in the archive,** signed. Offered to a live old cluster, it would have removed every node. It now holds only in an entry of its own term.
-- **A forced removal of most of the directory's members** is one reason to restore, and leaves nobody to hand over. The restore drops that last order.
+- **A forced removal of most of the directory's members** is one reason to restore, and leaves nobody to hand over. The restore at first dropped that last order, which [left shards dead](bugs/l12-restores-that-could-not-serve.md).
 
 ## What an archive can still do
 

@@ -3,6 +3,7 @@ package dev.hawser.restore;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certified null if the archive has nothing of the shard
  * @param damage why more that the archive names cannot be had, or null
- * @param signersRetired whether the certificate rests on keys or members that the directory has since retired
+ * @param signersRetired whether it rests only on keys or members that have since been retired
+ * @param forks the other histories that were passed over, and why
+ * @param listing what the era's catalog named
  */
 public record Cut(int shard, LogPosition end, @Nullable Certified certified, @Nullable String damage,
-        boolean signersRetired) {
+        boolean signersRetired, List<String> forks, Listing listing) {
     public record Certified(ArchiveCertificate certificate, Base base) {}
 
     public Base.Totals totals() {

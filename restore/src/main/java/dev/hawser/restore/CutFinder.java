@@ -2,40 +2,33 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
-import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
-import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
-import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
-import dev.hawser.protocol.quorum.Configuration;
-import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds each shard's longest verified chain in an archive. Thread-safe. A store that fails is never taken for damage. */
+/** Finds how far each shard's history verifies in an archive. Thread-safe. A store that fails is never taken for damage. */
 public final class CutFinder {
     private static final int REMEMBERED_SIGNATURES = 1 << 16;
-    /** How far below a certificate by retired keys one by keys in force is sought. */
-    private static final int ANCHOR_SEARCH = 256;
 
-    private final Catalog catalog;
+    private final ArchivedDirectory archived;
     private final Directory directory;
     private final Proofs proofs;
     private final Retirements known;
+    private final HistoryChoice choice;
     private final boolean readsVolumes;
     private final LongConsumer progress;
 
@@ -44,114 +37,123 @@ public final class CutFinder {
      * @param readsVolumes false checks only what a replica starts from. The rest is still checked whenever it is read.
      * @param progress gets the size of each volume that has been checked
      */
-    public CutFinder(ArchivedDirectory archived, Retirements known, boolean readsVolumes, LongConsumer progress) {
-        catalog = archived.catalog();
+    public CutFinder(ArchivedDirectory archived, Retirements known, HistoryChoice choice, boolean readsVolumes,
+            LongConsumer progress) {
+        this.archived = archived;
         directory = archived.directory();
         proofs = new Proofs(directory, REMEMBERED_SIGNATURES);
         this.known = known;
+        this.choice = choice;
         this.readsVolumes = readsVolumes;
         this.progress = progress;
     }
 
-    /** Throws {@link RestoreException} if the shard lacks what an earlier restore had. */
+    /** Throws {@link ForkException} if the shard has two histories, and the choice does not say which. */
     public Cut find(int shard) {
-        String damage = null;
-        long damagedThrough = 0;
-        // Bases that were sound themselves, and rest on one that is not.
-        Set<Hash> undermined = new HashSet<>();
-        for (Iterator<ObjectStore.Item> items = catalog.certificates(shard).iterator(); items.hasNext();) {
-            ObjectStore.Item item = items.next();
-            try {
-                ArchiveCertificate certificate = certificate(shard, item);
-                if (!undermined.contains(certificate.statement().base()) && isOfThisEra(certificate)) {
-                    Cut.Certified certified = verified(certificate, undermined);
-                    return new Cut(shard, certified.base().end(), certified,
-                            damagedThrough > certificate.through() ? damage : null,
-                            !isInForce(certificate) && certificate.through() > floor(shard));
-                }
-            } catch (StoreException failure) {
-                if (!Fetch.isDamage(failure)) {
-                    throw failure;
-                }
-                damage = damage == null ? failure.getMessage() : damage;
-                damagedThrough = Math.max(damagedThrough, Catalog.through(item));
-            }
-        }
-        if (floor(shard) > 0) {
-            throw new RestoreException("shard " + shard + " was restored through entry " + floor(shard)
-                    + ", and the archive no longer proves that much" + (damage == null ? "" : ": " + damage));
-        }
-        return new Cut(shard, LogPosition.origin(directory.cluster(), shard), null, damage, false);
+        return new Search(certificates(shard)).run();
     }
 
     /** Whether a cut's history has this very entry. */
     public boolean holds(Cut cut, LogPosition position) {
-        return position.index() == 0 || (cut.certified() != null && holds(cut.certified().base(), position));
+        return position.index() == 0
+                || (cut.certified() != null && certificates(cut.shard()).holds(cut.certified().base(), position));
     }
 
-    private boolean holds(Base base, LogPosition position) {
-        return position.index() <= base.end().index() && positionAt(base, position.index()).equals(position);
+    private ShardCertificates certificates(int shard) {
+        return new ShardCertificates(shard, archived, proofs, known);
     }
 
-    private LogPosition positionAt(Base base, long index) {
-        PageReader pages = new PageReader(base.shard(), objects(base.shard()), PageReader.cacheForScans(1));
-        return Fetch.patiently(() -> new ArchivedLog(directory.cluster(), base, pages, pages).slot(index).position());
-    }
+    /** Goes down one history's certificates, through the eras that led here, to the first that verifies. */
+    private final class Search {
+        private final ShardCertificates certificates;
+        private final int shard;
+        private final Listing listing;
+        private final List<String> forks = new ArrayList<>();
+        /** Bases that were sound themselves, and rest on one that is not. */
+        private final Set<Hash> undermined = new HashSet<>();
+        private @Nullable String damage;
+        private long damagedThrough;
+        private boolean floorIsGone;
 
-    private ShardObjects objects(int shard) {
-        return new ShardObjects(catalog.store(), directory.cluster(), shard);
-    }
-
-    private long floor(int shard) {
-        List<Era> eras = directory.eras().all();
-        return eras.isEmpty() ? 0 : eras.getLast().cut(shard).index();
-    }
-
-    private ArchiveCertificate certificate(int shard, ObjectStore.Item item) {
-        return Fetch.checked(catalog.store(), item, bytes -> {
-            ArchiveCertificate certificate = WireReader.whole(bytes, ArchiveCertificate::read);
-            WireReader.require(
-                    certificate.statement().shard() == shard && certificate.through() == Catalog.through(item),
-                    "it is not the certificate that its name says");
-            WireReader.require(proofs.check(certificate) == null,
-                    "no majority of members that the archived directory knows has signed it");
-            return certificate;
-        });
-    }
-
-    private boolean isInForce(ArchiveCertificate certificate) {
-        return proofs.checkCurrent(certificate) == null
-                && certificate.seals().stream().allMatch(seal -> seal.signer().rank() >= known.keyFloor(seal.node()));
-    }
-
-    /** An old node that hears of the era may publish once more before it stops. */
-    private boolean isOfThisEra(ArchiveCertificate certificate) {
-        int shard = certificate.statement().shard();
-        LogPosition end = certificate.statement().end();
-        return end.index() >= floor(shard) && directory.eras().loser(shard, end.term(), end.index()) == null;
-    }
-
-    private Cut.Certified verified(ArchiveCertificate certificate, Set<Hash> checked) {
-        int shard = certificate.statement().shard();
-        ShardObjects objects = objects(shard);
-        Base base = base(certificate);
-        String name = objects.baseName(base.digest());
-        if (base.end().index() > floor(shard) && catalog.era() != 0
-                && !directory.opensEra(shard, positionAt(base, floor(shard) + 1))) {
-            throw StoreException.wrong(name, "it is of another restore");
+        Search(ShardCertificates certificates) {
+            this.certificates = certificates;
+            shard = certificates.shard;
+            listing = Listing.of(archived.catalog(), shard);
         }
-        if (control(base).directoryVersion() > directory.version()) {
-            throw StoreException.wrong(name, "it needs version " + control(base).directoryVersion()
-                    + " of the directory, and the archive has only " + directory.version());
+
+        Cut run() {
+            long floor = certificates.floor();
+            Catalog own = archived.catalog();
+            Chain chain = chain(own, listing);
+            // The operator gave their word for the floor at the last restore, whose order retired its signers.
+            boolean tipStands = chain != null && (certificates.isInForce(chain.tip) || chain.tip.through() == floor);
+            floorIsGone = chain == null && floor > 0;
+            for (Catalog era : floor == 0 ? List.of(own) : EraChoice.line(archived)) {
+                chain = chain == null && !era.equals(own) ? chain(era, Listing.of(era, shard)) : chain;
+                Cut.Certified found = firstSound(
+                        era.certificates(shard, era.equals(own) ? listing.newest() : floor).iterator(), chain);
+                if (found != null && chain != null) {
+                    return cut(found.base().end(), found, !certificates.isInForce(found.certificate())
+                            && !(tipStands && chain.isUnderTip(found.certificate())));
+                }
+            }
+            return cut(LogPosition.origin(directory.cluster(), shard), null, false);
         }
-        if (!isInForce(certificate) && contradictsKeysInForce(certificate, base)) {
-            throw StoreException.wrong(name, "retired keys signed it, and keys in force have signed otherwise");
+
+        private @Nullable Chain chain(Catalog era, Listing listed) {
+            ArchiveCertificate tip = new ShardBranches(certificates, era, listed, choice, readsVolumes).end(forks::add);
+            return tip == null ? null : certificates.chain(tip);
         }
-        base.kept().forEach(page -> Fetch.patiently(() -> objects.page(page)));
-        if (readsVolumes) {
-            audit(objects, base.digest(), checked);
+
+        private Cut.@Nullable Certified firstSound(Iterator<ObjectStore.Item> items, @Nullable Chain chain) {
+            Cut.Certified found = null;
+            while (found == null && items.hasNext()) {
+                ObjectStore.Item item = items.next();
+                found = Fetch.unlessDamaged(() -> {
+                    ArchiveCertificate certificate = certificates.read(item);
+                    return certificate != null && chain != null && chain.takes(certificate)
+                            && !undermined.contains(certificate.statement().base()) ? verified(certificate) : null;
+                }, problem -> {
+                    damage = damage == null ? problem : damage;
+                    damagedThrough = Math.max(damagedThrough, Catalog.through(item));
+                });
+            }
+            return found;
         }
-        return new Cut.Certified(certificate, base);
+
+        private Cut cut(LogPosition end, Cut.@Nullable Certified certified, boolean signersRetired) {
+            String problem = damagedThrough > end.index() ? damage : null;
+            if (floorIsGone || end.index() < certificates.floor()) {
+                problem = "it was restored through entry " + certificates.floor()
+                        + ", and the archive no longer proves that much" + (problem == null ? "" : ": " + problem);
+            }
+            return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), listing);
+        }
+
+        /** Null for one that a running cluster has added since the directory was read. */
+        private Cut.@Nullable Certified verified(ArchiveCertificate certificate) {
+            ShardObjects objects = certificates.objects;
+            Base base = certificates.base(certificate);
+            String name = objects.baseName(base.digest());
+            long floor = certificates.floor();
+            if (base.end().index() > floor && archived.catalog().era() != 0
+                    && !directory.opensEra(shard, certificates.positionAt(base, floor + 1))) {
+                throw StoreException.wrong(name, "it is of another restore");
+            }
+            long needed = ShardCertificates.control(base).directoryVersion();
+            if (needed > directory.version()) {
+                if (archived.hasGrown()) {
+                    return null;
+                }
+                throw StoreException.wrong(name, "it needs version " + needed
+                        + " of the directory, and the archive has only " + directory.version());
+            }
+            base.kept().forEach(page -> Fetch.patiently(() -> objects.page(page)));
+            if (readsVolumes) {
+                audit(objects, base.digest(), undermined);
+            }
+            return new Cut.Certified(certificate, base);
+        }
     }
 
     /** After a stumble it goes on from the last base that held. */
@@ -173,50 +175,6 @@ public final class CutFinder {
                 }
                 return true;
             });
-        }
-    }
-
-    private Base base(ArchiveCertificate certificate) {
-        ShardObjects objects = objects(certificate.statement().shard());
-        Base base = Fetch.patiently(() -> objects.base(certificate.statement().base()));
-        if (base.shard() != objects.shard() || !base.end().equals(certificate.statement().end())
-                || !(base.control().body() instanceof ControlEntry)) {
-            throw StoreException.wrong(objects.baseName(base.digest()), "it is not what its certificate says");
-        }
-        return base;
-    }
-
-    private static ControlEntry control(Base base) {
-        return (ControlEntry) base.control().body();
-    }
-
-    /**
-     * An honest certificate can rest on keys that were retired just after it, and so can a thief's. But a thief's cannot
-     * follow one whose log already shows the retirement.
-     */
-    private boolean contradictsKeysInForce(ArchiveCertificate doubted, Base base) {
-        int shard = base.shard();
-        ArchiveCertificate inForce = catalog.certificates(shard).limit(ANCHOR_SEARCH)
-                .map(item -> soundOrNull(shard, item)).filter(Objects::nonNull)
-                .filter(each -> each.through() <= doubted.through() && isInForce(each)).findFirst()
-                .orElse(null);
-        if (inForce == null) {
-            return false;
-        }
-        Configuration members = control(base(inForce)).configuration();
-        return !holds(base, inForce.statement().end()) || doubted.statement().generation() < members.generation()
-                || doubted.seals().stream()
-                        .anyMatch(seal -> members.member(seal.node()) != null && !members.honours(seal));
-    }
-
-    private @Nullable ArchiveCertificate soundOrNull(int shard, ObjectStore.Item item) {
-        try {
-            return certificate(shard, item);
-        } catch (StoreException failure) {
-            if (!Fetch.isDamage(failure)) {
-                throw failure;
-            }
-            return null;
         }
     }
 }

@@ -2,11 +2,16 @@ package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Era;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.EventBatch;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,31 +35,70 @@ public final class EraChoice {
         return ((number(Math.max(newest, parent)) + 1L) << TERM_BITS) + random.nextLong(1L << (TERM_BITS - 2));
     }
 
-    /** {@code number} is null unless the operator has named one. */
-    public static ArchivedDirectory read(ObjectStore store, Hash cluster, @Nullable Integer number) {
+    /** Throws {@link RestoreException} if the era is not there, or if the choice leaves two histories. */
+    public static ArchivedDirectory read(ObjectStore store, Hash cluster, HistoryChoice choice) {
         List<Catalog> all = Fetch.patiently(() -> Catalog.all(store));
         if (all.isEmpty()) {
             throw new RestoreException("the archive holds nothing of cluster " + cluster);
         }
         List<Integer> numbers = all.stream().map(each -> number(each.era())).toList();
-        if (number != null && !numbers.contains(number)) {
+        int number = Objects.requireNonNullElse(choice.era(), numbers.getLast());
+        if (!numbers.contains(number)) {
             throw new RestoreException("the archive has no era " + number + ", only " + numbers);
         }
-        ArchivedDirectory chosen = ArchivedDirectory
-                .read(number == null ? all.getLast() : all.get(numbers.lastIndexOf(number)), cluster);
-        if (number == null) {
-            all.subList(0, all.size() - 1).forEach(older -> requireEnded(older, chosen));
+        // Restores from two copies of an archive have the same number.
+        List<ArchivedDirectory> branches = all.stream().filter(each -> number(each.era()) == number)
+                .flatMap(each -> DirectoryBranches.read(each, cluster).stream()).toList();
+        ArchivedDirectory chosen = branches.size() == 1 ? branches.getFirst() : among(branches, choice);
+        if (chosen.directory().eras().term() != chosen.catalog().era()) {
+            throw new RestoreException("the archive has only a part of the directory of era " + number
+                    + (chosen.damage() == null ? "" : " (" + chosen.damage() + ")"));
+        }
+        if (choice.era() == null) {
+            all.stream().filter(each -> number(each.era()) != number).forEach(older -> requireEnded(older, chosen));
         }
         return chosen;
     }
 
+    /**
+     * Keys decide nothing here: a cluster that was put back to before a rotation looks just like a thief's copy from
+     * then.
+     */
+    private static ArchivedDirectory among(List<ArchivedDirectory> branches, HistoryChoice choice) {
+        HistoryChoice.Chosen<ArchivedDirectory> chosen = choice.among("the directory",
+                branches.stream().map(each -> branch(each, branches, choice.live())).toList());
+        ArchivedDirectory taken = chosen.history();
+        return new ArchivedDirectory(taken.catalog(), taken.directory(), taken.deltas(), taken.listed(), taken.damage(),
+                chosen.note(), branches.stream().flatMap(each -> each.directory().audit().stream()).map(Outcome::order)
+                        .filter(order -> taken.directory().outcome(order) == null).toList());
+    }
+
+    private static HistoryChoice.Branch<ArchivedDirectory> branch(ArchivedDirectory archived,
+            List<ArchivedDirectory> all, HistoryChoice.@Nullable Live live) {
+        Directory directory = archived.directory();
+        long time = archived.deltas().stream().flatMap(delta -> delta.entries().stream())
+                .mapToLong(entry -> entry.body() instanceof EventBatch records ? records.timeMillis() : 0).max()
+                .orElse(0);
+        boolean doubted = all.stream().filter(other -> !other.directory().position().equals(directory.position()))
+                .anyMatch(other -> archived.signers().anyMatch(new Proofs(other.directory())::isRetired));
+        return new HistoryChoice.Branch<>(archived, directory.position(), time,
+                "last record of " + HistoryChoice.time(time) + ", last order: "
+                        + (directory.audit().isEmpty() ? "none" : directory.audit().getLast().summary()),
+                doubted, live != null && live.directory().equals(directory.position(live.directory().index())));
+    }
+
+    /** The catalogs of a directory's era and of those that led to it, newest first. */
+    static List<Catalog> line(ArchivedDirectory archived) {
+        return Stream.concat(Stream.of(0L), archived.directory().eras().all().stream().map(Era::term))
+                .map(term -> new Catalog(archived.catalog().store(), term)).toList().reversed();
+    }
+
     private static void requireEnded(Catalog older, ArchivedDirectory newest) {
-        List<Era> line = newest.directory().eras().all();
-        Era next = IntStream.range(0, line.size()).filter(at -> (at == 0 ? 0 : line.get(at - 1).term()) == older.era())
-                .mapToObj(line::get).findFirst().orElse(null);
-        if (next == null || IntStream.range(0, newest.directory().shardCount()).anyMatch(shard -> Fetch.patiently(
-                () -> older.certificates(shard).limit(1)
-                        .anyMatch(top -> Catalog.through(top) > next.cut(shard).index())))) {
+        Directory directory = newest.directory();
+        List<Catalog> line = line(newest).reversed();
+        int at = line.indexOf(older);
+        if (at < 0
+                || Parting.of(line.get(at + 1), directory.eras().all().get(at), directory).wentOn(older, directory)) {
             int last = number(newest.catalog().era());
             throw new RestoreException("the archive has two histories: era " + number(older.era())
                     + " has entries that era " + last + " does not, as when a cluster goes on after a drill."

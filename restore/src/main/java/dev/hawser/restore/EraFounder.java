@@ -66,8 +66,8 @@ public final class EraFounder {
     private final Map<Integer, Signer> standIns = new HashMap<>();
 
     public EraFounder(ArchivedDirectory archived, int authority, SigningKey authorityKey, RandomGenerator random) {
-        this.archived = archived.whileItHadMembers();
-        old = this.archived.directory().topology();
+        this.archived = archived;
+        old = archived.directory().topology();
         cluster = archived.directory().cluster();
         this.authority = authority;
         this.authorityKey = authorityKey;
@@ -117,9 +117,21 @@ public final class EraFounder {
         Entry ordering = entryOf(order, opening.position(), log);
         log.add(openings.getFirst());
         log.add(sealed(ordering, signers.apply(era.cut(Shards.DIRECTORY).voters().getFirst())));
-        List<Delta> deltas = Stream.concat(archived.deltas().stream(),
-                Stream.of(new Delta(List.of(opening, ordering), handOver(ordering.position())))).toList();
-        return new Restored(applied(deltas, order), deltas, log, cuts, openings.subList(1, openings.size()));
+        List<Delta> deltas = deltas(log);
+        return new Restored(applied(deltas, order), deltas, log, cuts, openings.subList(1, openings.size()),
+                new Parting(cuts.stream().map(Cut::listing).toList(), archived.ordersLeft()));
+    }
+
+    /**
+     * A delta is checked against the directory before it. If a forced removal left nobody to hand over, the era's delta
+     * therefore begins before that removal, and so keeps it and all that came with it.
+     */
+    private List<Delta> deltas(List<SealedBatch> log) {
+        Directory handing = archived.whileItHadMembers();
+        List<Entry> rest = log.stream().skip(handing.version()).map(SealedBatch::first).toList();
+        return Stream.concat(
+                archived.deltas().stream().filter(delta -> delta.entries().getLast().index() <= handing.version()),
+                Stream.of(new Delta(rest, handOver(handing.topology(), rest.getLast().position())))).toList();
     }
 
     /** The placement that a new cluster of these nodes would get. */
@@ -179,10 +191,11 @@ public final class EraFounder {
         return new Entry(cluster, Shards.DIRECTORY, term, before.index() + 1, before.hash(), body);
     }
 
-    private Checkpoint handOver(LogPosition position) {
-        CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, position, old.placement(Shards.DIRECTORY).settled());
-        return new Checkpoint(body, old.placement(Shards.DIRECTORY).current().stream()
-                .filter(node -> !old.node(node).removed()).map(node -> standIn(node).seal(body.digest(cluster)))
+    private Checkpoint handOver(Topology from, LogPosition position) {
+        CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, position,
+                from.placement(Shards.DIRECTORY).settled());
+        return new Checkpoint(body, from.placement(Shards.DIRECTORY).current().stream()
+                .filter(node -> !from.node(node).removed()).map(node -> standIn(node).seal(body.digest(cluster)))
                 .toList());
     }
 

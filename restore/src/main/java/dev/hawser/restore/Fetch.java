@@ -4,6 +4,7 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ final class Fetch {
     private Fetch() {}
 
     /** Whether the store answered, and the object is the trouble. */
-    static boolean isDamage(StoreException failure) {
+    private static boolean isDamage(StoreException failure) {
         return failure.kind() == StoreException.Kind.MISSING || failure.kind() == StoreException.Kind.WRONG;
     }
 
@@ -29,6 +30,19 @@ final class Fetch {
                     throw failure;
                 }
             }
+        }
+    }
+
+    /** Null if what it reads is damaged, of which {@code damage} then hears. */
+    static <T> @Nullable T unlessDamaged(Supplier<@Nullable T> read, Consumer<String> damage) {
+        try {
+            return read.get();
+        } catch (StoreException failure) {
+            if (!isDamage(failure)) {
+                throw failure;
+            }
+            damage.accept(String.valueOf(failure.getMessage()));
+            return null;
         }
     }
 

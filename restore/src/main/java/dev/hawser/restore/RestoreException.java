@@ -1,7 +1,7 @@
 package dev.hawser.restore;
 
 /** The archive, as it is, cannot be restored. The message is for the operator. */
-public final class RestoreException extends RuntimeException {
+public sealed class RestoreException extends RuntimeException permits ForkException {
     public RestoreException(String message) {
         super(message);
     }

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  * @param cuts of shards 0, 1, 2 and so on, as are the openings
  */
 public record Restored(Directory directory, List<Delta> deltas, List<SealedBatch> directoryLog, List<Cut> cuts,
-        List<SealedBatch> openings) {
+        List<SealedBatch> openings, Parting parting) {
     /** What one of the new nodes starts with. */
     public Seed seed(int node) {
         return new Seed(Objects.requireNonNull(directory.archive()), deltas, directory.hostedShards(node).stream()
@@ -42,6 +42,10 @@ public record Restored(Directory directory, List<Delta> deltas, List<SealedBatch
                 });
             }
         }
+        Fetch.patiently(() -> {
+            parting.put(catalog, random);
+            return true;
+        });
         NavigableMap<Long, Delta> byEnd = new TreeMap<>();
         deltas.forEach(delta -> byEnd.put(delta.entries().getLast().index(), delta));
         DirectoryPacks packs = new DirectoryPacks(catalog);

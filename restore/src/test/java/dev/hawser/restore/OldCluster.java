@@ -2,6 +2,7 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryPacks;
 import dev.hawser.archive.pages.ShardObjects;
@@ -17,7 +18,9 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
@@ -39,6 +42,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,12 +62,14 @@ final class OldCluster {
     final Genesis genesis = Genesis.create(specs(1, NODES.size()), 2,
             AuthorityKey.first(authority.publicKey(), new byte[0]), Id128.ZERO);
     final Hash cluster = genesis.cluster();
-    final Directory directory = new Directory(genesis);
+    Directory directory = new Directory(genesis);
     /** The epoch of the keys that sign. */
     int keyEpoch = 1;
+    /** Each event and record is dated a second after the last. */
+    private long clock;
 
     private final Catalog catalog = new Catalog(memory, 0);
-    private final DirectoryPacks packs = new DirectoryPacks(catalog);
+    private DirectoryPacks packs = new DirectoryPacks(catalog);
     private final NavigableMap<Long, byte[]> deltas = new TreeMap<>();
     private final Map<List<Integer>, Signer> signers = new HashMap<>();
 
@@ -101,7 +107,7 @@ final class OldCluster {
     }
 
     void submit(byte[] record) {
-        commit(new EventBatch(directory.version(), 1, new UnsequencedAppend(Id128.ZERO, "", "directory",
+        commit(new EventBatch(directory.version(), clock += 1000, new UnsequencedAppend(Id128.ZERO, "", "directory",
                 Id128.random(random), List.of(Event.binary("r" + directory.version(), "", record)))));
     }
 
@@ -114,6 +120,34 @@ final class OldCluster {
         }
         deltas.put(entry.index(), Restored.encode(delta));
         packs.publish(genesis.encode(), deltas.navigableKeySet(), deltas::get, random);
+    }
+
+    /** Goes on from an earlier version of the directory, as a copy from then would. */
+    void putBack(long version) {
+        deltas.tailMap(version, false).clear();
+        directory = new Directory(genesis);
+        deltas.values().forEach(delta -> directory.apply(WireReader.whole(delta, in -> Delta.read(cluster, in))));
+        packs = new DirectoryPacks(catalog);
+    }
+
+    void retireKeys() {
+        order(NODES.stream().map(node -> new Change.RetireKeys(node, KeyRank.of(0, keyEpoch + 1)))
+                .toArray(Change[]::new));
+    }
+
+    /** Begins an era on so many nodes, and adds it to the archive. */
+    Restored restore(ArchivedDirectory archived, HistoryChoice choice, int nodes) {
+        EraFounder founder = new EraFounder(archived, 0, authority, random);
+        CutFinder finder = new CutFinder(archived, Retirements.NONE, choice, true, _ -> {});
+        Restored restored = founder.found(specs(founder.firstNodeId(), nodes), node -> signer(node, founder.keyEpoch()),
+                List.of(finder.find(0), finder.find(1)),
+                List.of(new Change.SetArchive(ArchiveLocation.folder("/archive"))), "operator", 2);
+        restored.publish(archived.catalog().store(), random);
+        return restored;
+    }
+
+    String volumeOf(Base base) {
+        return new ShardObjects(memory, cluster, base.shard()).name(new ObjectId(base.attempt(), 0));
     }
 
     private Entry after(LogPosition last, int shard, Body body) {
@@ -137,7 +171,7 @@ final class OldCluster {
         for (Base previous = from; bases.size() < volumes; previous = bases.getLast()) {
             Entry control = after(previous == null ? LogPosition.origin(cluster, shard) : previous.end(), shard,
                     control(shard));
-            Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, 5,
+            Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, clock += 1000,
                     new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
                             List.of(Event.binary("e" + control.index(), "", new byte[9])))));
             Volume volume = new Volume();

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
-import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.archive.store.StoreException;
@@ -18,9 +17,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
@@ -33,15 +30,11 @@ class RestoreTest {
     private final FaultyStore store = new FaultyStore(old.memory, old.random, _ -> {});
 
     private ArchivedDirectory directory() {
-        return EraChoice.read(store, old.cluster, null);
+        return EraChoice.read(store, old.cluster, HistoryChoice.NONE);
     }
 
     private CutFinder finder(boolean readsVolumes) {
-        return new CutFinder(directory(), Retirements.NONE, readsVolumes, _ -> {});
-    }
-
-    private String volumeOf(Base base) {
-        return new ShardObjects(store, old.cluster, base.shard()).name(new ObjectId(base.attempt(), 0));
+        return new CutFinder(directory(), Retirements.NONE, HistoryChoice.NONE, readsVolumes, _ -> {});
     }
 
     private String newestCertificate() {
@@ -49,14 +42,7 @@ class RestoreTest {
     }
 
     private Restored restore(ArchivedDirectory archived, int nodes) {
-        EraFounder founder = new EraFounder(archived, 0, old.authority, old.random);
-        CutFinder finder = new CutFinder(archived, Retirements.NONE, true, _ -> {});
-        Restored restored = founder.found(OldCluster.specs(founder.firstNodeId(), nodes),
-                node -> old.signer(node, founder.keyEpoch()), List.of(finder.find(0), finder.find(1)),
-                List.of(new Change.SetArchive(ArchiveLocation.folder("/archive"))),
-                "operator", 2);
-        restored.publish(store, old.random);
-        return restored;
+        return old.restore(archived, HistoryChoice.NONE, nodes);
     }
 
     private static void assertRefused(String saying, Executable call) {
@@ -77,10 +63,10 @@ class RestoreTest {
         assertEquals(bases.getLast().end(), whole.end());
         assertNull(whole.damage());
 
-        store.hide(volumeOf(bases.get(20))::equals);
+        store.hide(old.volumeOf(bases.get(20))::equals);
         Cut beforeTheGap = finder.find(0);
         assertEquals(bases.get(19).end(), beforeTheGap.end());
-        assertTrue(beforeTheGap.damage().contains(volumeOf(bases.get(20))), beforeTheGap.damage());
+        assertTrue(beforeTheGap.damage().contains(old.volumeOf(bases.get(20))), beforeTheGap.damage());
 
         store.hide(newestCertificate()::equals);
         Cut shortened = finder.find(0);
@@ -92,7 +78,7 @@ class RestoreTest {
     @Test
     void aQuickRestoreKeepsWhatFollowsOldDamage() {
         List<Base> bases = old.archive(0, null, 5);
-        store.hide(volumeOf(bases.get(1))::equals);
+        store.hide(old.volumeOf(bases.get(1))::equals);
         assertEquals(bases.getLast().end(), finder(false).find(0).end());
     }
 
@@ -139,8 +125,7 @@ class RestoreTest {
     @Test
     void retiredKeysCannotOutgrowWhatKeysInForceHaveSigned() {
         Base shared = old.archive(0, null, 1).getLast();
-        old.order(OldCluster.NODES.stream().map(node -> new Change.RetireKeys(node, KeyRank.of(0, 2)))
-                .toArray(Change[]::new));
+        old.retireKeys();
         assertTrue(finder(true).find(0).signersRetired());
 
         old.keyEpoch = 2;
@@ -150,7 +135,9 @@ class RestoreTest {
         old.archive(0, honest, 1);
         Cut cut = finder(true).find(0);
         assertEquals(honest.end(), cut.end());
-        assertTrue(cut.damage().contains("retired keys"), cut.damage());
+        assertNull(cut.damage());
+        assertFalse(cut.signersRetired());
+        assertEquals(2, cut.forks().stream().filter(note -> note.contains("signed by retired keys")).count());
     }
 
     @Test
@@ -170,7 +157,50 @@ class RestoreTest {
         assertNull(second.eras().loser(0, second.eras().term(), last.end().index() + 1));
 
         store.hide(name -> name.contains(folderOf(second) + "/certificates/"));
-        assertRefused("no longer proves that much", () -> finder(true).find(0));
+        assertTrue(finder(true).find(0).damage().contains("no longer proves that much"));
+    }
+
+    @Test
+    void damageBelowAnEarlierRestoresCutEndsOnlyThatShardAndLosesTheTokensBetween() {
+        List<Base> bases = old.archive(0, null, 3);
+        Base sound = old.archive(1, null, 2).getLast();
+        restore(directory(), 3);
+        store.hide(old.volumeOf(bases.get(1))::equals);
+
+        Restored second = restore(directory(), 3);
+        assertEquals(List.of(bases.getFirst().end(), sound.end()), second.cuts().stream().map(Cut::end).toList());
+        assertTrue(second.cuts().getFirst().damage().contains(old.volumeOf(bases.get(1))));
+        assertFalse(second.cuts().getFirst().signersRetired());
+        assertEquals(bases.getFirst().end().index(), second.directory().eras().loser(0, 1, 100).index());
+    }
+
+    @Test
+    void whatARestoreCutOffIsNoSecondHistoryUntilTheOldClusterGoesOn() {
+        List<Base> bases = old.archive(0, null, 3);
+        store.hide(old.volumeOf(bases.getLast())::equals);
+        restore(directory(), 3);
+        assertEquals(bases.get(1).end(), finder(true).find(0).end());
+        assertNull(finder(true).find(0).damage());
+
+        old.archive(0, null, 1);
+        assertRefused("two histories", this::directory);
+    }
+
+    @Test
+    void anOrderThatTheOldClusterTookAfterARestoreIsASecondHistory() {
+        restore(directory(), 3);
+        old.order(new Change.Remark("as a revocation would be"));
+        assertRefused("two histories", this::directory);
+    }
+
+    @Test
+    void whatARunningClusterAddsDuringACheckIsNotDamage() {
+        Base first = old.archive(0, null, 1).getLast();
+        CutFinder finder = finder(true);
+        old.order(new Change.Remark("after the directory was read"));
+        old.archive(0, first, 2);
+        assertEquals(first.end(), finder.find(0).end());
+        assertNull(finder.find(0).damage());
     }
 
     private String folderOf(Directory directory) {
@@ -184,7 +214,7 @@ class RestoreTest {
         Base later = old.archive(0, atTheDrill, 1).getLast();
         assertRefused("two histories", this::directory);
 
-        Restored real = restore(EraChoice.read(store, old.cluster, 0), 3);
+        Restored real = restore(EraChoice.read(store, old.cluster, new HistoryChoice(0, List.of(), null)), 3);
         assertEquals(later.end(), real.cuts().getFirst().end());
         assertEquals(2, EraChoice.number(real.directory().eras().term()));
         assertRefused("two histories", this::directory);
@@ -201,11 +231,19 @@ class RestoreTest {
     }
 
     @Test
-    void aDirectoryThatRemovedItsOwnMajorityIsRestoredFromBeforeThat() {
-        old.order(Change.RemoveNode.byForce(1), Change.RemoveNode.byForce(2));
+    void anEraKeepsTheOrderThatRemovedTheDirectorysMajorityAndTheGenerationsThatItOrdered() {
+        old.order(new Change.AddNode(OldCluster.specs(4, 1).getFirst()));
+        old.order(Change.RemoveNode.byForce(1), Change.RemoveNode.byForce(2), new Change.Remark("beside them"));
+        int ordered = old.directory.orderedGeneration(0);
+        assertTrue(ordered > 0);
+
         Directory restored = restore(directory(), 3).directory();
-        assertEquals(List.of(4, 5, 6),
+        assertEquals(List.of(5, 6, 7),
                 restored.topology().placement(Shards.DIRECTORY).current().stream().sorted().toList());
+        assertEquals(old.directory.audit(), restored.audit().subList(0, restored.audit().size() - 1));
+        assertEquals(old.directory.voters(0, ordered), restored.voters(0, ordered));
+        assertNotNull(restored.handoversTo(restored.settledGeneration(Shards.DIRECTORY)));
+        assertEquals(restored.position(), directory().directory().position());
     }
 
     @Test

@@ -21,7 +21,11 @@ import java.util.stream.Stream;
  */
 public record Catalog(ObjectStore store, long era) {
     /** An object of the directory, and the indexes that its name says it holds. */
-    public record Part(ObjectStore.Item item, long first, long last) {}
+    public record Part(ObjectStore.Item item, long first, long last) {
+        public String mark() {
+            return markAfter(item, 2);
+        }
+    }
 
     private static final String GENESIS = "genesis/";
     private static final HexFormat HEX = HexFormat.of();
@@ -54,14 +58,49 @@ public record Catalog(ObjectStore store, long era) {
     /** {@code deltas} are encoded, and together reach from {@code first} to {@code last}. */
     public void putDirectory(long first, long last, List<byte[]> deltas, RandomGenerator random) {
         settle(directoryFolder() + HEX.toHexDigits(first) + "-" + HEX.toHexDigits(last),
-                new WireWriter().list(deltas, (delta, out) -> out.bytes(delta)).toBytes(), random);
+                packed(deltas), random);
+    }
+
+    private static byte[] packed(List<byte[]> deltas) {
+        return new WireWriter().list(deltas, (delta, out) -> out.bytes(delta)).toBytes();
+    }
+
+    /** Of the directory's object that holds these. */
+    public static String mark(List<byte[]> deltas) {
+        return mark(packed(deltas));
+    }
+
+    /** The part of an object's name that follows from its bytes. Its copies have the same. */
+    public static String mark(byte[] bytes) {
+        return HEX.toHexDigits(Sha256.of(Sha256.scratch(), bytes).a());
+    }
+
+    public static String mark(ObjectStore.Item certificate) {
+        return markAfter(certificate, 1);
+    }
+
+    private static String markAfter(ObjectStore.Item item, int numbers) {
+        return item.name().substring(item.name().lastIndexOf('/') + 1).split("-", -1)[numbers];
+    }
+
+    /** What the restore that began this era saw of the one before. */
+    public void putParting(byte[] parting, RandomGenerator random) {
+        settle(partingFolder() + "seen", parting, random);
+    }
+
+    public List<ObjectStore.Item> partings() {
+        return store.listAll(partingFolder(), "");
+    }
+
+    private String partingFolder() {
+        return "eras/" + name() + "/parting/";
     }
 
     /** By first index. They may overlap. */
     public List<Part> directory() {
         String folder = directoryFolder();
         return store.listAll(folder, "").stream()
-                .filter(item -> item.name().matches(folder + NUMBER + "-" + NUMBER + "-.*"))
+                .filter(item -> item.name().matches(folder + NUMBER + "-" + NUMBER + "-[^/]*"))
                 .map(item -> new Part(item, number(item, folder.length()), number(item, folder.length() + DIGITS + 1)))
                 .toList();
     }
@@ -79,8 +118,14 @@ public record Catalog(ObjectStore store, long era) {
 
     /** A shard's certificates, newest first. Pages are fetched as they are needed. */
     public Stream<ObjectStore.Item> certificates(int shard) {
+        return certificates(shard, WireReader.MAX_NUMBER);
+    }
+
+    /** The same, from the newest that covers no more than this index. */
+    public Stream<ObjectStore.Item> certificates(int shard, long through) {
         String folder = certificateFolder(shard);
-        return store.stream(folder, "").filter(item -> item.name().matches(folder + NUMBER + "-.*"));
+        return store.stream(folder, folder + HEX.toHexDigits(WireReader.MAX_NUMBER - through))
+                .filter(item -> item.name().matches(folder + NUMBER + "-[^/]*"));
     }
 
     /** The last index that a certificate's name says it covers. */
@@ -97,7 +142,7 @@ public record Catalog(ObjectStore store, long era) {
      * name that holds anything else is spoilt for good, so the bytes then get another.
      */
     private void settle(String stem, byte[] bytes, RandomGenerator random) {
-        String name = stem + "-" + HEX.toHexDigits(Sha256.of(Sha256.scratch(), bytes).a());
+        String name = stem + "-" + mark(bytes);
         if (!isStored(name, bytes) && !isStored(name + "-" + HEX.toHexDigits(random.nextLong()), bytes)) {
             throw StoreException.wrong(name, "it is not what was to be stored");
         }

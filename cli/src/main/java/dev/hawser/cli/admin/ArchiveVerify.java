@@ -1,7 +1,12 @@
 package dev.hawser.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.hawser.admin.ArchiveSummary;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
+import dev.hawser.admin.NodeArchive;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.cli.archive.ClusterComparison;
 import dev.hawser.cli.archive.CutReport;
 import dev.hawser.cli.archive.StoreOptions;
 import dev.hawser.cli.archive.Survey;
@@ -9,10 +14,15 @@ import dev.hawser.cli.proofs.TrustRoots;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.HawserException;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.restore.HistoryChoice;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,9 +30,19 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code archive verify}. */
-@Command(description = "Check every byte of the archive, with no node's help, and show where a restore would end. It changes nothing.")
+@Command(description = "Check every byte of the archive, and show where a restore would end. It needs no node, but compares the archive with a cluster that is using it. It changes nothing.")
 public final class ArchiveVerify extends HawserCommand {
     record Result(boolean valid, @JsonUnwrapped CutReport archive) {}
+
+    /**
+     * The archive to check.
+     *
+     * @param live what the cluster that uses it says, or null
+     * @param isWhole whether that is of every shard
+     */
+    private record Source(ArchiveLocation location, HistoryChoice.@Nullable Live live, boolean isWhole) {}
+
+    private static final Duration ELECTIONS = Duration.ofSeconds(10);
 
     @Parameters(paramLabel = "URL", arity = "0..1", description = "A folder, or s3://BUCKET/PREFIX (default: ask the cluster where its archive is).")
     private @Nullable String named;
@@ -46,10 +66,17 @@ public final class ArchiveVerify extends HawserCommand {
                 "say whose archive to check, with --trust ROOT or --profile FILE");
         TrustRoot root = TrustRoots.of(trust == null ? profilePath().toString() : trust);
         Hash cluster = TrustRoots.clusterOf(root);
+        String given = named == null ? url : named;
+        AdminCommand.requireUsage(given != null || !stores.namesServer(),
+                "an endpoint or a region goes with s3://BUCKET/PREFIX");
+        Source source = given == null ? clustersOwn() : named(stores.location(given));
         CutReport report;
-        try (ObjectStore store = stores.open(location(), cluster)) {
-            report = CutReport
-                    .of(survey.cuts(survey.directory(store, cluster, terminal()), root.retirements(), terminal()));
+        try (ObjectStore store = stores.open(source.location, cluster)) {
+            HistoryChoice choice = survey.choice(source.live);
+            ClusterComparison comparison = source.live == null ? null : new ClusterComparison(source.live, store);
+            Survey.Found found = survey.cuts(survey.directory(store, cluster, choice, terminal()), root.retirements(),
+                    choice, terminal());
+            report = CutReport.of(found, comparison == null ? List.of() : comparison.lacking(found));
         }
         if (json()) {
             print(new Result(report.problems().isEmpty(), report), "");
@@ -60,22 +87,53 @@ public final class ArchiveVerify extends HawserCommand {
             throw CliException.failed("the archive does not verify: " + CutReport.firstOf(report.problems()));
         }
         say("Verified: " + (survey.isQuick() ? "the newest state of " : "") + report.summary()
-                + ". An archive can hide its newest objects; --expect compares it with a receipt or an export.");
+                + (source.live != null && source.isWhole
+                        ? ", and all that the cluster has archived."
+                        : ". It was not compared with a running cluster, and an archive can hide its newest objects;"
+                                + " --expect compares it with a receipt or an export."));
     }
 
-    private ArchiveLocation location() throws IOException {
-        String given = named == null ? url : named;
-        if (given != null) {
-            return stores.location(given);
-        }
-        AdminCommand.requireUsage(!stores.namesServer(), "an endpoint or a region goes with s3://BUCKET/PREFIX");
-        try (Admin admin = Admin.connect(profilePath())) {
-            return ArchiveStatusCommand.requireLocation(admin.status());
+    private Source clustersOwn() throws IOException, InterruptedException {
+        try {
+            Source source = ask();
+            if (source.live != null && !source.isWhole) {
+                throw CliException.failed("a shard has no leader to say how far it is archived: see `hawser status`,"
+                        + " or name the archive with --archive URL");
+            }
+            return source;
         } catch (CliException down) {
             throw down.isPassing()
                     ? CliException.usage("the cluster cannot say where its archive is, so name it with --archive URL: "
                             + down.getMessage())
                     : down;
+        }
+    }
+
+    /** The cluster may be gone, or use another place, and an auditor has no way to ask it. */
+    private Source named(ArchiveLocation location) throws IOException, InterruptedException {
+        try {
+            Source own = trust == null ? ask() : null;
+            return own != null && own.location.equals(location) ? own : new Source(location, null, false);
+        } catch (CliException | HawserException noAnswer) {
+            return new Source(location, null, false);
+        }
+    }
+
+    private Source ask() throws IOException, InterruptedException {
+        try (Admin admin = Admin.connect(profilePath())) {
+            ClusterStatus status = admin.status();
+            ArchiveLocation location = ArchiveStatusCommand.requireLocation(status);
+            Deadline deadline = new Deadline(ELECTIONS);
+            while (!ArchiveSummary.of(status).isWhole() && deadline.pause()) {
+                status = admin.status();
+            }
+            ArchiveSummary archive = ArchiveSummary.of(status);
+            return new Source(location, survey.namesAnother(archive.era())
+                    ? null
+                    : new HistoryChoice.Live(admin.evidence().position(status.directory().version()).orElseThrow(),
+                            archive.shards().values().stream()
+                                    .collect(Collectors.toMap(NodeArchive.Shard::shard, NodeArchive.Shard::archived))),
+                    archive.isWhole());
         }
     }
 }

@@ -24,6 +24,7 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,9 @@ public final class ClusterRestore extends HawserCommand {
     @Option(names = "--cut-at-damage", order = 923, description = "End a shard before its first damaged or missing volume, and lose all after it, instead of refusing.")
     private boolean cutAtDamage;
 
+    @Option(names = "--accept-retired-keys", order = 924, description = "Take an end that only keys which have since been retired have signed. Whoever holds those could have written it.")
+    private boolean acceptRetiredKeys;
+
     @Mixin
     private NewMachines target = new NewMachines();
 
@@ -67,15 +71,16 @@ public final class ClusterRestore extends HawserCommand {
                         + " nodes. `hawser archive verify --archive URL` shows where it ends; then pass --accept-loss");
         ArchiveLocation location = stores.location(url);
         target.check();
+        HistoryChoice choice = survey.choice(null);
         Profile admin = Profile.load(profilePath());
         List<Authority> held = new AuthoritySecrets(profilePath()).read();
         Hash cluster = Hash.parse(admin.cluster());
         try (ObjectStore store = stores.open(location, cluster)) {
-            ArchivedDirectory archived = survey.directory(store, cluster, terminal());
+            ArchivedDirectory archived = survey.directory(store, cluster, choice, terminal());
             ClusterRestorer restorer = new ClusterRestorer(archived, admin, held);
             List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
-            Survey.Found found = survey.cuts(archived, admin.retirements(), terminal());
-            CutReport report = CutReport.of(found);
+            Survey.Found found = survey.cuts(archived, admin.retirements(), choice, terminal());
+            CutReport report = CutReport.of(found, List.of());
             report.lines().stream().skip(1).forEach(this::say);
             requireRestorable(found);
 
@@ -105,6 +110,11 @@ public final class ClusterRestore extends HawserCommand {
         if (!found.lacking().isEmpty()) {
             throw CliException.failed("nothing was restored: " + CutReport.firstOf(found.lacking())
                     + ". Find the missing objects, or leave out --expect to lose those entries");
+        }
+        if (!found.doubted().isEmpty() && !acceptRetiredKeys) {
+            throw CliException.failed("nothing was restored: retired keys signed the end of "
+                    + Names.shards(found.doubted()) + ", and whoever holds those could have written it. If they were"
+                    + " not stolen, or proofs kept elsewhere agree with these cuts, pass --accept-retired-keys");
         }
         found.damage().forEach(each -> terminal().note("hawser: cut short: " + Terminal.printable(each)));
     }

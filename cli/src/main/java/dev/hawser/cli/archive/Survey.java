@@ -4,19 +4,27 @@ import dev.hawser.admin.Names;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.proofs.ProofFiles;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Parallel;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.ForkException;
+import dev.hawser.restore.HistoryChoice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,8 +38,10 @@ public final class Survey {
      *
      * @param damage what it names and cannot give
      * @param lacking what {@code --expect} proves, and it does not have
+     * @param doubted the shards, perhaps with the directory, whose ends rest on retired keys
      */
-    public record Found(ArchivedDirectory archived, List<Cut> cuts, List<String> damage, List<String> lacking) {}
+    public record Found(ArchivedDirectory archived, List<Cut> cuts, List<String> damage, List<String> lacking,
+            List<Integer> doubted) {}
 
     /** What one check of a volume holds at most: the volume, its rows and the tables that it merges. */
     private static final long HEAP_BYTES_EACH = 96 << 20;
@@ -43,24 +53,41 @@ public final class Survey {
     @Option(names = "--quick", order = 921, description = "Check only each shard's newest state, and not every volume.")
     private boolean quick;
 
-    @Option(names = "--era", paramLabel = "N", order = 922, description = "Which history to read, if the archive has two. Each restore begins the next, from 0.")
+    @Option(names = "--era", paramLabel = "N", order = 922, description = "Which era to read, if an older one went on. Each restore begins the next, from 0.")
     private @Nullable Integer era;
+
+    @Option(names = "--history", paramLabel = "NAME", order = 922, description = "Which branch to follow where a shard or the directory forks: a name from the refusal, or `newest` for the one written to last. May be repeated.")
+    private List<String> histories = new ArrayList<>();
 
     public boolean isQuick() {
         return quick;
     }
 
-    public ArchivedDirectory directory(ObjectStore store, Hash cluster, Terminal terminal) {
+    /** Whether the operator may have asked for another history than that of a cluster in this era. */
+    public boolean namesAnother(int running) {
+        return !histories.isEmpty() || (era != null && era != running);
+    }
+
+    /** {@code live} is what the running cluster says, or null. */
+    public HistoryChoice choice(HistoryChoice.@Nullable Live live) {
+        if (!histories.stream().allMatch(name -> name.matches(HistoryChoice.NEWEST + "|[0-9a-f]{16}"))) {
+            throw CliException
+                    .usage("--history takes " + HistoryChoice.NEWEST + ", or the 16 digits that name a branch");
+        }
+        return new HistoryChoice(era, histories, live);
+    }
+
+    public ArchivedDirectory directory(ObjectStore store, Hash cluster, HistoryChoice choice, Terminal terminal) {
         terminal.progress("reading the directory");
-        return EraChoice.read(store, cluster, era);
+        return EraChoice.read(store, cluster, choice);
     }
 
     /** {@code known} are the retirements that the operator's own files show. */
-    public Found cuts(ArchivedDirectory archived, Retirements known, Terminal terminal)
+    public Found cuts(ArchivedDirectory archived, Retirements known, HistoryChoice choice, Terminal terminal)
             throws IOException, InterruptedException {
-        List<Map<Integer, LogPosition>> proved = new ArrayList<>();
+        Map<Path, ProofFiles.Proved> proved = new LinkedHashMap<>();
         for (Path file : expected) {
-            proved.add(ProofFiles.lastAppends(file, archived.directory().cluster()));
+            proved.put(file, ProofFiles.read(file, archived.directory().cluster()));
         }
         if (known.version() > archived.directory().version()) {
             terminal.note("hawser: warning: your trust root has seen version " + known.version()
@@ -72,32 +99,50 @@ public final class Survey {
         Runnable progress = () -> terminal
                 .progress(
                         "checked " + done + " of " + Names.count(cuts.length, "shard") + ", " + Sizes.of(bytes.get()));
-        CutFinder finder = new CutFinder(archived, known, !quick, more -> {
+        CutFinder finder = new CutFinder(archived, known, choice, !quick, more -> {
             bytes.addAndGet(more);
             progress.run();
         });
+        SortedMap<Integer, ForkException> forks = new ConcurrentSkipListMap<>();
         Parallel.forEach(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE),
                 IntStream.range(0, cuts.length).boxed().toList(), shard -> {
-                    cuts[shard] = finder.find(shard);
+                    try {
+                        cuts[shard] = finder.find(shard);
+                    } catch (ForkException fork) {
+                        forks.put(shard, fork);
+                    }
                     done.incrementAndGet();
                     progress.run();
                 });
+        if (!forks.isEmpty()) {
+            forks.values().stream().skip(1).forEach(fork -> terminal.note("hawser: " + fork.fork()));
+            throw forks.firstEntry().getValue();
+        }
 
         List<String> lacking = new ArrayList<>();
-        for (int at = 0; at < proved.size(); at++) {
-            for (Map.Entry<Integer, LogPosition> last : proved.get(at).entrySet()) {
-                Cut cut = cuts[last.getKey()];
-                if (!finder.holds(cut, last.getValue())) {
-                    lacking.add(expected.get(at) + " proves entry " + last.getValue().index() + " of shard "
-                            + last.getKey() + ", and the archive "
-                            + (cut.end().index() < last.getValue().index()
-                                    ? "ends at entry " + cut.end().index()
-                                    : "has another entry there"));
-                }
-            }
-        }
+        proved.forEach((file, proof) -> lacking(proof, archived.directory(), finder, cuts)
+                .forEach(what -> lacking.add(file + " proves " + what)));
         return new Found(archived, List.of(cuts), Stream.concat(Stream.ofNullable(archived.damage()), Stream.of(cuts)
                 .filter(cut -> cut.damage() != null).map(cut -> "shard " + cut.shard() + ": " + cut.damage())).toList(),
-                lacking);
+                lacking, Stream.concat(Stream.of(Shards.DIRECTORY).filter(_ -> archived.signersRetired(known)),
+                        Stream.of(cuts).filter(Cut::signersRetired).map(Cut::shard)).toList());
+    }
+
+    private static List<String> lacking(ProofFiles.Proved proof, Directory directory, CutFinder finder, Cut[] cuts) {
+        List<String> lacking = new ArrayList<>();
+        proof.lastAppends().forEach((shard, last) -> {
+            long end = cuts[shard].end().index();
+            if (!finder.holds(cuts[shard], last)) {
+                lacking.add("entry " + last.index() + " of shard " + shard + ", and the archive "
+                        + (end < last.index() ? "ends at entry " + end : "has another entry there"));
+            }
+        });
+        // Events are reached by their tenant's id, which one that is made again does not have.
+        Tenant tenant = directory.tenant(proof.tenant().tenant());
+        if (tenant == null || !tenant.id().equals(proof.tenant().id())) {
+            lacking.add("tenant " + proof.tenant().tenant() + ", and the archive's directory "
+                    + (tenant == null ? "ends before it was made" : "has another of that name"));
+        }
+        return lacking;
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.cli.proofs;
 
 import dev.hawser.cli.support.CliException;
+import dev.hawser.proof.Attestation;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
@@ -17,13 +18,17 @@ import java.util.Map;
 
 /** Receipts and exports as evidence of how far shards had come. */
 public final class ProofFiles {
+    /**
+     * What a file proves committed.
+     *
+     * @param lastAppends by shard. An export may go on with control entries, for which alone no shard is archived.
+     */
+    public record Proved(Attestation tenant, Map<Integer, LogPosition> lastAppends) {}
+
     private ProofFiles() {}
 
-    /**
-     * By shard, the last append that a file proves committed. Its keys may have been retired since. An export may go on
-     * with control entries, for which alone no shard is archived.
-     */
-    public static Map<Integer, LogPosition> lastAppends(Path file, Hash cluster) throws IOException {
+    /** Its keys may have been retired since. */
+    public static Proved read(Path file, Hash cluster) throws IOException {
         if (Files.isDirectory(file)) {
             throw CliException.usage(file + " is a folder; name a receipt or an export");
         }
@@ -34,11 +39,12 @@ public final class ProofFiles {
                     // Only the ends are wanted.
                 }
                 export.checker().finish();
-                return export.checker().lastAppends();
+                return new Proved(export.checker().head().tenant(), export.checker().lastAppends());
             }
             Receipt receipt = ReceiptJson.decode(in.readNBytes(VerifyCommand.MAX_RECEIPT_BYTES));
             receipt.verify(TrustRoot.of(cluster));
-            return Map.of(receipt.body().shard(), receipt.body().position());
+            return new Proved(receipt.proof().evidence().attestation(),
+                    Map.of(receipt.body().shard(), receipt.body().position()));
         } catch (ProofException e) {
             throw CliException.failed(file + " does not verify: " + e.getMessage());
         }

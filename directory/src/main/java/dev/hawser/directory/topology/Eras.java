@@ -25,14 +25,15 @@ public record Eras(List<Era> all) {
         return all.isEmpty() ? 0 : all.getLast().keyFloor();
     }
 
-    /** The cut that lost the entry of this term at this index, or null if none did. */
+    /** The lowest cut that lost the entry of this term at this index, or null if none did. */
     public Era.@Nullable Cut loser(int shard, long term, long index) {
+        Era.Cut lowest = null;
         for (Era era : all) {
-            if (term < era.term() && index > era.cut(shard).index()) {
-                return era.cut(shard);
+            if (term < era.term() && era.cut(shard).index() < (lowest == null ? index : lowest.index())) {
+                lowest = era.cut(shard);
             }
         }
-        return null;
+        return lowest;
     }
 
     /** Whether the entry at this position is the first of an era. */

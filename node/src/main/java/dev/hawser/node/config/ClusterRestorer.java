@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -34,23 +35,23 @@ import java.util.stream.IntStream;
 public final class ClusterRestorer {
     private final Hash cluster;
     private final Profile admin;
-    private final List<Authority> inForce;
     private final Authority authority;
     private final EraFounder founder;
     private final ArchivedDirectory archived;
 
-    /** Throws {@link RestoreException} unless {@code held} has every authority that the archive has in force. */
+    /**
+     * The era retires every key of an older authority, so it takes only one secret. Throws {@link RestoreException} unless
+     * {@code held} has that of the authority whose keys the archive has in use, or of a later one that it names.
+     */
     public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held) {
         this.archived = archived;
         this.admin = admin;
         cluster = archived.directory().cluster();
         Topology topology = archived.directory().topology();
-        inForce = IntStream.range(topology.authorityFloor(), topology.authorities().size())
-                .mapToObj(epoch -> held.stream()
-                        .filter(each -> each.signingKey().publicKey().equals(topology.authorities().get(epoch).key()))
-                        .findFirst().orElseThrow(() -> lacks(epoch, held)))
-                .toList();
-        authority = inForce.getLast();
+        authority = topology.authorities().stream().skip(topology.authorityInUse())
+                .flatMap(named -> held.stream().filter(each -> each.signingKey().publicKey().equals(named.key())))
+                .max(Comparator.comparingInt(Authority::epoch))
+                .orElseThrow(() -> lacks(topology.authorityInUse(), held));
         founder = new EraFounder(archived, authority.epoch(), authority.signingKey(), new SecureRandom());
     }
 
@@ -94,6 +95,7 @@ public final class ClusterRestorer {
                     directory.topology(), directory.position(), keys.get(at), node, settings.apply(machines.get(at)));
             PrivateFiles.replace(bundle.seed(), restored.seed(node.id()).encode());
         }
+        List<Authority> inForce = List.of(authority);
         TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);
         Path profile = ClusterFounder.adminProfile(out);
         AuthorityFile.save(AuthorityFile.beside(profile), admin.cluster(), inForce);

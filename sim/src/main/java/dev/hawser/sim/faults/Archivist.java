@@ -17,6 +17,7 @@ import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.EraFounder;
+import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
@@ -109,9 +110,9 @@ public final class Archivist {
         List.copyOf(world.machines()).forEach(world::scrap);
         world.archive.heal();
         world.archive.set(FaultyStore.Fault.SHORT_LISTING, 0.5);
-        ArchivedDirectory archived = EraChoice.read(world.archive, world.cluster(), null);
+        ArchivedDirectory archived = EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE);
         require(Shards.DIRECTORY, archived.directory().position(), archived.damage());
-        CutFinder finder = new CutFinder(archived, Retirements.NONE, true, _ -> {});
+        CutFinder finder = new CutFinder(archived, Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
         List<Cut> cuts = IntStream.range(0, world.shape.shards()).mapToObj(finder::find).toList();
         cuts.forEach(cut -> require(cut.shard(), cut.end(), cut.damage()));
 

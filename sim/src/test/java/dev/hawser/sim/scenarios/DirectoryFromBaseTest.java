@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.HistoryChoice;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -117,7 +118,7 @@ class DirectoryFromBaseTest {
             s.recover();
             archivist.flushAll();
             assertEquals(s.world.history.directory().position(),
-                    EraChoice.read(s.world.archive, s.world.cluster(), null).directory().position());
+                    EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE).directory().position());
         });
     }
 }

@@ -1,0 +1,99 @@
+package dev.hawser.restore;
+
+import dev.hawser.api.Retirements;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedLog;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Directory;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one shard's certificates and bases, and checks them against an archived directory. */
+final class ShardCertificates {
+    final int shard;
+    final ShardObjects objects;
+    private final ArchivedDirectory archived;
+    private final Directory directory;
+    private final Proofs proofs;
+    private final Retirements known;
+
+    ShardCertificates(int shard, ArchivedDirectory archived, Proofs proofs, Retirements known) {
+        this.shard = shard;
+        this.archived = archived;
+        this.proofs = proofs;
+        this.known = known;
+        directory = archived.directory();
+        objects = new ShardObjects(archived.catalog().store(), directory.cluster(), shard);
+    }
+
+    /** Through which the last restore kept the shard. */
+    long floor() {
+        return directory.eras().all().isEmpty() ? 0 : directory.eras().all().getLast().cut(shard).index();
+    }
+
+    /**
+     * Null for one that a restore has lost, since an old node that hears of the era may publish once more. Null too for
+     * one whose signers a running cluster has seated since the directory was read.
+     */
+    @Nullable
+    ArchiveCertificate read(ObjectStore.Item item) {
+        return Fetch.<@Nullable ArchiveCertificate>checked(archived.catalog().store(), item, bytes -> {
+            ArchiveCertificate certificate = WireReader.whole(bytes, ArchiveCertificate::read);
+            LogPosition end = certificate.statement().end();
+            WireReader.require(certificate.statement().shard() == shard && end.index() == Catalog.through(item)
+                    && Catalog.mark(bytes).equals(Catalog.mark(item)), "it is not the certificate that its name says");
+            if (proofs.check(certificate) != null) {
+                WireReader.require(archived.hasGrown(),
+                        "no majority of members that the archived directory knows has signed it");
+                return null;
+            }
+            return directory.eras().loser(shard, end.term(), end.index()) == null ? certificate : null;
+        });
+    }
+
+    boolean isInForce(ArchiveCertificate certificate) {
+        return proofs.checkCurrent(certificate) == null
+                && certificate.seals().stream().allMatch(seal -> seal.signer().rank() >= known.keyFloor(seal.node()));
+    }
+
+    Base base(ArchiveCertificate certificate) {
+        Base base = Fetch.patiently(() -> objects.base(certificate.statement().base()));
+        if (base.shard() != shard || !base.end().equals(certificate.statement().end())
+                || !(base.control().body() instanceof ControlEntry)) {
+            throw StoreException.wrong(objects.baseName(base.digest()), "it is not what its certificate says");
+        }
+        return base;
+    }
+
+    @Nullable
+    Base soundBase(ArchiveCertificate certificate) {
+        return Fetch.unlessDamaged(() -> base(certificate), _ -> {});
+    }
+
+    static ControlEntry control(Base base) {
+        return (ControlEntry) base.control().body();
+    }
+
+    boolean holds(Base base, LogPosition position) {
+        return position.index() <= base.end().index() && positionAt(base, position.index()).equals(position);
+    }
+
+    LogPosition positionAt(Base base, long index) {
+        PageReader pages = new PageReader(shard, objects, PageReader.cacheForScans(1));
+        return Fetch.patiently(() -> new ArchivedLog(directory.cluster(), base, pages, pages).slot(index).position());
+    }
+
+    /** Where damage hides whether the tip's log has an entry, that entry is taken to be of another history. */
+    Chain chain(ArchiveCertificate tip) {
+        return new Chain(tip,
+                position -> Boolean.TRUE.equals(Fetch.unlessDamaged(() -> holds(base(tip), position), _ -> {})));
+    }
+}
