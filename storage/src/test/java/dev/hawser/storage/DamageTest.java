@@ -113,6 +113,15 @@ class DamageTest {
         assertEquals(VOTED.withLostData(true), node.recovered.get(0).hardState());
     }
 
+    @Test
+    void anUnreadableSnapshotCountsAsNone() throws IOException {
+        node.disk.kill();
+        node.disk.harm(Manifest.FILE, 0, SimulatedDisk.Harm.UNREADABLE);
+        node.start();
+        assertEquals(200, lastIndex());
+        assertEquals(VOTED, node.recovered.get(0).hardState());
+    }
+
     /** The old damage may be mended by the last rebuild, or still be there. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

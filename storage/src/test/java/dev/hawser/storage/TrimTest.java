@@ -66,6 +66,66 @@ class TrimTest {
         check(s);
     }
 
+    /** A node that is no member of the directory has no entries of it, whose samples would stay alive. */
+    @Test
+    void largeRemainsWithAQuietShardsEndAreNotWrittenAgainAndAgain() throws IOException {
+        // With some of these sizes, no sample falls on the quiet shard's last entry.
+        for (int bytes = 5000; bytes < 5512; bytes += 64) {
+            logs.forEach(List::clear);
+            SteppedStore s = new SteppedStore(1);
+            IntStream.range(0, 3).forEach(_ -> append(s, 0));
+            s.store.addDirectoryRecord(new byte[bytes]);
+            IntStream.range(0, 3).forEach(_ -> append(s, 3));
+            trim(s, 3, 2);
+            IntStream.range(0, 400).forEach(_ -> append(s, 0));
+            trim(s, 0, 400);
+            assertEquals(logFilesAfter(s, 100), logFilesAfter(s, 100));
+            assertTrue(s.store.trims().logBytes() < 3L * s.settings.segmentBytes());
+            markDurable();
+            check(s);
+        }
+    }
+
+    /** A store that never comes to rest must fail the test, and not hang it. */
+    private static List<String> logFilesAfter(SteppedStore s, int ticks) {
+        for (int step = 0; step < 100 * ticks; step++) {
+            if (step % 100 == 0) {
+                s.store.tick();
+            }
+            SteppedStore.step(s.writer);
+            SteppedStore.step(s.background);
+        }
+        return s.files("log-");
+    }
+
+    @Test
+    void deadIndexFilesAreDeletedOnAFullDisk() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        for (int i = 0; i < 4000; i++) {
+            append(s, 0);
+            s.settle();
+        }
+        trim(s, 0, 3000);
+        s.disk.setCapacity(s.disk.usedBytes() + s.settings.reserveBytes() - 1);
+        long before = indexBytes(s);
+        for (int tick = 0; tick < 100; tick++) {
+            trim(s, 0, tick < 50 ? 3000 : 3990);
+            s.store.tick();
+            s.store.flush();
+            while (!s.writer.isEmpty() || !s.background.isEmpty()) {
+                SteppedStore.step(s.writer);
+                SteppedStore.step(s.background);
+                // Whatever filled the disk takes what the log gives back.
+                s.disk.setCapacity(s.disk.usedBytes() + s.settings.reserveBytes() - 1);
+            }
+        }
+        assertTrue(indexBytes(s) < before / 10, indexBytes(s) + " of " + before);
+    }
+
+    private static long indexBytes(SteppedStore s) {
+        return s.files("index-").stream().mapToLong(s.disk::usedBytes).sum();
+    }
+
     @Test
     void nothingAfterABaseIsLostWhenThePowerGoes() throws IOException {
         for (int seed = 0; seed < 60; seed++) {

@@ -118,10 +118,18 @@ public final class GarbageEstimator {
         first = next;
     }
 
-    /** Has the range written again once this replica is trimmed past it, though no sample fell on its entries. */
-    public synchronized void watch(long from, long to, int incarnation) {
-        int sample = firstFrom(from);
-        if (sample < count && sample * stepBytes < to && owners[sample - first] == RECLAIMED) {
+    /** The address of that sample. */
+    public long lastSampleBelow(long address) {
+        return (address - 1) / stepBytes * stepBytes;
+    }
+
+    /**
+     * Has a segment written again once this replica is trimmed past its last sample, though none fell on its entries. The
+     * replica must have kept an entry at or below that sample, or the sample would be dead at once, time after time.
+     */
+    public synchronized void watch(long end, int incarnation) {
+        int sample = (int) (lastSampleBelow(end) / stepBytes);
+        if (sample >= first && sample < count && owners[sample - first] == RECLAIMED) {
             owners[sample - first] = incarnation;
         }
     }

@@ -41,7 +41,12 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
         if (!disk.list().contains(FILE)) {
             return null;
         }
-        ByteBuffer bytes = ByteBuffer.wrap(WholeFiles.read(disk, FILE));
+        ByteBuffer bytes;
+        try {
+            bytes = ByteBuffer.wrap(WholeFiles.read(disk, FILE));
+        } catch (Disk.UnreadableException e) {
+            return null;
+        }
         int checkAt = bytes.limit() - Long.BYTES;
         WireReader in = new WireReader(bytes);
         if (checkAt <= Long.BYTES || bytes.getLong(checkAt) != Checksums.crc(bytes, 0, checkAt)

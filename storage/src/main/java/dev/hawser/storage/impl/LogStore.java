@@ -75,7 +75,7 @@ public final class LogStore implements Store {
         reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged,
                 address -> background.mender.found(address, address + 1));
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
-        recordWriter = new RecordWriter(log, recovery, background, settings);
+        recordWriter = new RecordWriter(log, recovery, background, state, settings);
         trims = LogTrims.open(disk, state, files, log, catalog, reader, settings);
         synced = log.synced();
         recordWriter.open(recovery);

@@ -52,6 +52,8 @@ public final class IndexFiles {
     private long nextId;
     /** By these, no file is mostly dead. */
     private @Nullable LiveRows purgedFor;
+    /** The first part of a purge. */
+    private @Nullable LiveCount counting;
 
     public IndexFiles(Disk disk, DiskState state, Index index, long secret, StoreSettings settings) {
         this.disk = disk;
@@ -158,28 +160,28 @@ public final class IndexFiles {
             List<IndexTable> inputs = tables.subList(end - mergeWidth, end);
             boolean areOldest = end == tables.size() || tables.get(end).layout.level() > level;
             if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)) {
-                begin(level, inputs, level + 1, live);
+                begin(level, inputs, live);
             }
         }
-        if (live.isAnyTrimmed() && !live.equals(purgedFor) && !merges.containsKey(PURGE)) {
+        if (live.isAnyTrimmed() && !live.equals(purgedFor) && counting == null && !merges.containsKey(PURGE)) {
             planPurge(tables, live);
         }
-        return !merges.isEmpty();
+        return !merges.isEmpty() || counting != null;
     }
 
     /** An old file may wait for ever for seven more of its level, so one that is mostly trimmed is written again alone. */
     private void planPurge(List<IndexTable> tables, LiveRows live) throws IOException {
-        for (int at = tables.size() - 1; at >= 0 && !merges.containsKey(PURGE); at--) {
+        for (int at = tables.size() - 1; at >= 0 && counting == null; at--) {
             IndexTable table = tables.get(at);
             if (isMostlyDead(table.section(Section.SLOTS), live)) {
                 // What is left of the files before it goes along, so that they do not pile up.
                 boolean joins = at + 1 < tables.size()
                         && tables.get(at + 1).section(Section.SLOTS).rows() <= table.section(Section.SLOTS).rows();
                 List<IndexTable> inputs = tables.subList(at, joins ? at + 2 : at + 1);
-                begin(PURGE, inputs, inputs.getLast().layout.level(), live);
+                counting = areFree(inputs) ? new LiveCount(inputs, live) : null;
             }
         }
-        purgedFor = merges.containsKey(PURGE) ? null : live;
+        purgedFor = counting == null ? live : null;
     }
 
     private static boolean isMostlyDead(TableSection slots, LiveRows live) {
@@ -194,14 +196,23 @@ public final class IndexFiles {
         return 4 * dead >= 3 * PURGE_SAMPLES;
     }
 
-    private void begin(int key, List<IndexTable> inputs, int level, LiveRows live) throws IOException {
-        if (merges.values().stream().allMatch(merge -> Collections.disjoint(merge.inputs, inputs))
+    private void begin(int level, List<IndexTable> inputs, LiveRows live) throws IOException {
+        if (areFree(inputs)
                 && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
-            merges.put(key, new Merge(inputs,
-                    start(level, section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),
-                            section -> new MergedRows(section, inputs, live)),
-                    index.rowsAdded()));
+            merges.put(level, merge(inputs, level + 1,
+                    section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(), live));
         }
+    }
+
+    private boolean areFree(List<IndexTable> inputs) {
+        return (counting == null || Collections.disjoint(counting.tables, inputs))
+                && merges.values().stream().allMatch(merge -> Collections.disjoint(merge.inputs, inputs));
+    }
+
+    private Merge merge(List<IndexTable> inputs, int level, ToLongFunction<Section> rows, LiveRows live)
+            throws IOException {
+        return new Merge(inputs, start(level, rows, section -> new MergedRows(section, inputs, live)),
+                index.rowsAdded());
     }
 
     /** From any thread. */
@@ -228,6 +239,16 @@ public final class IndexFiles {
 
     /** Takes a merge a little further, and returns whether that has changed the set of files. */
     public boolean stepMerge() throws IOException {
+        LiveCount count = counting;
+        if (count != null && merges.isEmpty()) {
+            counting = null;
+            if (count.step(stepRows)) {
+                merges.put(PURGE, merge(count.tables, count.tables.getLast().layout.level(), count::rows, count.live));
+            } else {
+                counting = count;
+            }
+            return false;
+        }
         int key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).findFirst()
                 .orElseGet(merges::firstEntry).getKey();
         try {

@@ -185,7 +185,7 @@ public final class Compactor {
         private final List<Segment> segments;
         private final Iterator<Segment> unread;
         private final boolean trims;
-        /** The bytes of entries that are kept, by incarnation. */
+        /** The bytes of entries that are kept, by incarnation, of those that the range's last sample can stand for. */
         private final Map<Integer, Long> keptBytes = new TreeMap<>();
         private final long end;
         private final List<Integer> deadSamples;
@@ -231,7 +231,7 @@ public final class Compactor {
             holes.between(end, Long.MAX_VALUE).forEach(mender::found);
             catalog.garbageEstimator.reclaimed(deadSamples);
             if (trims) {
-                watchRemains(base);
+                watchRemains();
             }
             job = null;
             waitingForSync = false;
@@ -239,10 +239,10 @@ public final class Compactor {
         }
 
         /** Small remains are looked at again with the next segment. Larger ones need a sample, or nothing ever would. */
-        private void watchRemains(long base) {
+        private void watchRemains() {
             keptBytes.entrySet().stream().max(Map.Entry.comparingByValue())
                     .filter(_ -> segmentCompactor.bytes() > joinedBytes())
-                    .ifPresent(most -> catalog.garbageEstimator.watch(base, end, most.getKey()));
+                    .ifPresent(most -> catalog.garbageEstimator.watch(end, most.getKey()));
             catalog.garbageEstimator.forgetBelow(files.segments().stream()
                     .dropWhile(each -> each.compactions() > 0 && (each.fileBytes() <= joinedBytes()
                             || catalog.garbageEstimator.isReclaimed(each.base(), files.nextBase(each.base()))))
@@ -316,7 +316,8 @@ public final class Compactor {
             } else if (isNeeded(record)) {
                 keepSeal();
                 segmentCompactor.add(record);
-                if (record.kind().holdsEntries() && record.shard() != Shards.DIRECTORY) {
+                if (record.kind().holdsEntries() && record.shard() != Shards.DIRECTORY
+                        && record.address() <= catalog.garbageEstimator.lastSampleBelow(end)) {
                     keptBytes.merge(record.incarnation(), (long) record.length(), Long::sum);
                 }
             }

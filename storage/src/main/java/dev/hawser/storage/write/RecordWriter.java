@@ -15,6 +15,7 @@ import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
@@ -36,17 +37,20 @@ public final class RecordWriter {
     private final Indexer indexer;
     private final BatchReader batches;
     private final Background background;
+    private final DiskState state;
     private final StoreSettings settings;
     private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
+    private boolean trimmedSinceFreeze;
     /** The block whose seal was stored last, and where. */
     private @Nullable BlockSeal storedSeal;
     private long sealAddress;
 
-    public RecordWriter(Log log, Recovery recovered, Background background, StoreSettings settings) {
+    public RecordWriter(Log log, Recovery recovered, Background background, DiskState state, StoreSettings settings) {
         this.log = log;
         this.background = background;
+        this.state = state;
         this.settings = settings;
         catalog = recovered.catalog();
         indexer = recovered.indexer();
@@ -173,6 +177,7 @@ public final class RecordWriter {
     /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
     private void freeze(@Nullable BatchSummary next) {
         frozenAt = log.boundary();
+        trimmedSinceFreeze = false;
         indexer.freeze(next, catalog.image(frozenAt));
         log.flush();
         background.wake();
@@ -186,6 +191,7 @@ public final class RecordWriter {
         // A replay that has not committed the base's end starts the log afresh.
         logCommit(replica);
         logBase(replica, stored);
+        trimmedSinceFreeze = true;
     }
 
     private void logBase(StoredReplica replica, StoredBase stored) {
@@ -243,7 +249,10 @@ public final class RecordWriter {
             }
             replica.commitAtLastTick = replica.committedIndex();
         }
-        if (background.compactor.takeManifestRequest() || log.tail() - frozenAt >= settings.replayBytes()) {
+        // The index gives up only rows that a snapshot has as trimmed, and a full disk gets no appends to bring one.
+        boolean freesIndex = trimmedSinceFreeze && state.isShortOfSpace() && !indexer.hasFrozen();
+        if (background.compactor.takeManifestRequest() || freesIndex
+                || log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);
         }
         if (scratch.array().length > MOST_KEPT_SCRATCH_BYTES) {

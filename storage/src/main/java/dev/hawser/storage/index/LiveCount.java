@@ -1,0 +1,40 @@
+package dev.hawser.storage.index;
+
+import java.util.List;
+
+/** Counts the live rows of some tables in short steps, so that what replaces them needs room for no others. */
+final class LiveCount {
+    final List<IndexTable> tables;
+    final LiveRows live;
+    private final long[] rows = new long[Section.ALL.size()];
+    /** Goes through each section of each table. */
+    private int place;
+    private long read;
+
+    LiveCount(List<IndexTable> tables, LiveRows live) {
+        this.tables = tables;
+        this.live = live;
+    }
+
+    /** Reads about so many rows, and returns whether all are counted. */
+    boolean step(int mostRows) {
+        Section section = Section.ALL.get(place % rows.length);
+        TableSection source = tables.get(place / rows.length).section(section);
+        long[] groups = new long[Math.ceilDiv(mostRows, TableLayout.GROUP_ROWS) * TableLayout.GROUP_ROWS
+                * section.words];
+        int count = source.readInOrder(read, groups);
+        for (int row = 0; row < count; row++) {
+            rows[section.ordinal()] += live.test(section, groups, row * section.words) ? 1 : 0;
+        }
+        read += count;
+        if (read == source.rows()) {
+            place++;
+            read = 0;
+        }
+        return place == tables.size() * rows.length;
+    }
+
+    long rows(Section section) {
+        return rows[section.ordinal()];
+    }
+}
