@@ -1,6 +1,7 @@
 package dev.hawser.files;
 
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,12 +11,24 @@ import java.nio.file.StandardOpenOption;
 public final class Syncs {
     private Syncs() {}
 
-    /** Syncs a file's content, or a folder's list of names. It drops this process's locks on the file. */
+    /**
+     * Syncs a file's content, or a folder's list of names. It drops this process's locks on the file.
+     *
+     * @throws SyncFailedException if the disk fails it, after which a second sync proves nothing
+     */
     public static void sync(Path path) throws IOException {
         if (isPosix(path)) {
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-                channel.force(true);
+                force(channel, path);
             }
+        }
+    }
+
+    private static void force(FileChannel channel, Path path) throws IOException {
+        try {
+            channel.force(true);
+        } catch (IOException e) {
+            throw channel.isOpen() ? new SyncFailedException("a sync of " + path + " failed: " + e.getMessage()) : e;
         }
     }
 

@@ -33,13 +33,22 @@ final class PidFile {
         // Whoever checks on the node holds the lock for an instant.
         for (int tries = 0; tries < LOCK_TRIES; tries++) {
             if (channel.tryLock(ALIVE, 1, false) != null) {
-                channel.truncate(0).write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
-                return new PidFile(channel);
+                PidFile file = new PidFile(channel);
+                file.write(ProcessHandle.current().pid() + "\n");
+                return file;
             }
             Thread.sleep(20);
         }
         channel.close();
         throw CliException.failed("node " + node + " is already running, as process " + Files.readString(path).strip());
+    }
+
+    /** The file keeps its block, since a full disk would not give it another at the next start. */
+    private void write(String text) throws IOException {
+        // Cut first, it would show a part of the last pid.
+        String padded = text + "\n".repeat(Math.clamp(channel.size() - text.length(), 0, (int) ALIVE));
+        channel.write(StandardCharsets.US_ASCII.encode(padded), 0);
+        channel.truncate(text.length());
     }
 
     void markListening() throws IOException {
@@ -72,10 +81,10 @@ final class PidFile {
         }
     }
 
-    /** Empties the file for scripts that read it without looking at the lock. */
+    /** Blanks the file for scripts that read it without looking at the lock. */
     void erase() {
         try {
-            channel.truncate(0);
+            write("\n");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
