@@ -9,13 +9,25 @@ import java.util.Map;
 public final class Quotas {
     private static final long BURST_NANOS = 1_000_000_000;
 
-    private final Map<Payer, TokenBucket> buckets = new HashMap<>();
+    private static final class Account {
+        final TokenBucket bucket = new TokenBucket();
+        /** At which its debt was priced. */
+        long bytesPerSecond;
+    }
+
+    private final Map<Payer, Account> accounts = new HashMap<>();
 
     public boolean spend(Payer tenant, long bytesPerSecond, int bytes, long now) {
         if (bytesPerSecond == 0) {
             return true;
         }
-        TokenBucket bucket = buckets.computeIfAbsent(tenant, _ -> new TokenBucket());
+        Account account = accounts.computeIfAbsent(tenant, _ -> new Account());
+        TokenBucket bucket = account.bucket;
+        if (bytesPerSecond > account.bytesPerSecond) {
+            // A raise pays off the same bytes sooner. A cut does not make dearer what was allowed.
+            bucket.refund((long) (bucket.debtNanos(now) * (1 - (double) account.bytesPerSecond / bytesPerSecond)));
+        }
+        account.bytesPerSecond = bytesPerSecond;
         if (bucket.debtNanos(now) > BURST_NANOS) {
             return false;
         }
