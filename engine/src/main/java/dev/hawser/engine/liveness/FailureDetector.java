@@ -346,6 +346,16 @@ public final class FailureDetector {
         return last != null && reachable(node) && loop.platform.awakeNanos() - last.awakeAt < patience(last) * 3 / 4;
     }
 
+    /**
+     * Whether news from the directory has had a way to this node since then: there is a path to its leader, and most of the
+     * nodes that share its shards have been heard. Silence takes a while to show, so a recent heartbeat would not do.
+     */
+    public boolean isInTouchSince(long nanos) {
+        long heardSince = shardPeers.stream().filter(this::reachable).map(heard::get)
+                .filter(last -> last != null && last.at - nanos > 0).count();
+        return directoryHops() < Heartbeat.UNREACHABLE_HOPS && 2 * heardSince >= shardPeers.size();
+    }
+
     /** Whether this node has lately reached no peer at all. It lasts long enough for all to be heard again. */
     public boolean wasCutOff() {
         return cutOffUntil - loop.now() > 0;

@@ -36,6 +36,11 @@ public final class RequestHandler {
             "this node's disk has stopped; ask another member");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
+    /** What a request's wait for the directory has shown of this node's copy. */
+    private enum Sync {
+        NOT_YET, CURRENT, IN_DOUBT
+    }
+
     private final LoopView loop;
     private final ShardsView shards;
     private final Directory directory;
@@ -79,7 +84,7 @@ public final class RequestHandler {
     public void handle(Request request, Reservation reservation, Consumer<Reply> client) {
         Consumer<Reply> reply = new Answer(client);
         try {
-            handle(request, reservation, false, reply);
+            handle(request, reservation, Sync.NOT_YET, reply);
         } catch (RuntimeException | InternalError unexpected) {
             Reply.Failure refusal = loop.requestFailed(unexpected);
             // A mapping's fault is thrown some time after the access, so an append may be on its way by then.
@@ -108,7 +113,7 @@ public final class RequestHandler {
         }
     }
 
-    private void handle(Request request, Reservation reservation, boolean waited, Consumer<Reply> reply) {
+    private void handle(Request request, Reservation reservation, Sync sync, Consumer<Reply> reply) {
         String trouble = freshness.trouble();
         if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
             reply.accept(answerKeyless(request, trouble));
@@ -123,7 +128,7 @@ public final class RequestHandler {
         }
         if (credential == null) {
             if (Directory.notBefore(request.key()) > version) {
-                retryAfterDirectorySync(request, reservation, waited, UNAUTHENTICATED, reply);
+                retryAfterDirectorySync(request, reservation, sync, UNAUTHENTICATED, reply);
             } else {
                 reply.accept(UNAUTHENTICATED);
             }
@@ -146,7 +151,7 @@ public final class RequestHandler {
             // names its tenants learns nothing from being sent on to their shards.
             reply.accept(new Reply.Failure(ErrorCode.MISROUTED, "this node serves no shard", 0, version));
         } else if (name != null && tenant == null) {
-            retryAfterDirectorySync(request, reservation, waited, FORBIDDEN, reply);
+            retryAfterDirectorySync(request, reservation, sync, FORBIDDEN, reply);
         } else {
             Reply immediate = enter(request, reservation, tenant, version, reply);
             if (immediate != null) {
@@ -181,22 +186,26 @@ public final class RequestHandler {
     }
 
     /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
-    private void retryAfterDirectorySync(Request request, Reservation reservation, boolean waited,
+    private void retryAfterDirectorySync(Request request, Reservation reservation, Sync sync,
             Reply.Failure refusal,
             Consumer<Reply> reply) {
-        if (waited) {
-            reply.accept(freshness.isBehindPeers()
-                    ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
-                    : refusal);
+        if (sync != Sync.NOT_YET) {
+            reply.accept(sync == Sync.CURRENT
+                    ? refusal
+                    : Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory may be behind"));
         } else if (awaitingDirectory.incrementAndGet() > MAX_AWAITING_DIRECTORY) {
             awaitingDirectory.decrementAndGet();
             reply.accept(TOO_MANY_AWAITING);
         } else {
-            Runnable again = () -> {
-                awaitingDirectory.decrementAndGet();
-                handle(request, reservation, true, reply);
-            };
-            shards.post(set -> set.waits.until(set.loop.now() + loop.timeouts.directoryWait(), again, again));
+            shards.post(set -> {
+                long asked = set.loop.now();
+                Runnable again = () -> {
+                    awaitingDirectory.decrementAndGet();
+                    boolean current = set.failureDetector.isInTouchSince(asked) && !freshness.isBehindPeers();
+                    handle(request, reservation, current ? Sync.CURRENT : Sync.IN_DOUBT, reply);
+                };
+                set.waits.until(asked + loop.timeouts.directoryWait(), again, again);
+            });
         }
     }
 

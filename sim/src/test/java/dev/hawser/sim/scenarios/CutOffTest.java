@@ -11,16 +11,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.Passes;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
@@ -53,6 +56,29 @@ class CutOffTest {
             s.settle();
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
         });
+    }
+
+    @Test
+    void nodesThatAreCutOffDoNotCallANewKeyUnknown() {
+        for (int cut = 1; cut <= 2; cut++) {
+            int nodes = cut;
+            Stage.play(1, Shape.plain(5, 5, 1), s -> {
+                String token = s.commit().token();
+                s.settle();
+                s.isolate(List.of(s.e, s.d).subList(0, nodes).toArray(Machine[]::new));
+                AtomicReference<String> key = new AtomicReference<>();
+                s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
+                s.until("the key is issued", () -> key.get() != null);
+                Request read = new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token);
+                for (int i = 0; i < 20; i++) {
+                    assertRefused(s.ask(s.e, read), ErrorCode.BEHIND);
+                }
+                s.network.heal();
+                s.settle();
+                String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
+                assertRefused(s.ask(s.e, new Request.Locate(foreign, Stage.TENANT)), ErrorCode.UNAUTHENTICATED);
+            });
+        }
     }
 
     @Test
