@@ -141,6 +141,11 @@ public final class Evidence {
                 "the order may or may not have been committed; `hawser audit` will show which");
     }
 
+    /** Whether an order of this session is known to have committed. */
+    public boolean hasOrdered() {
+        return lastOrder > 0;
+    }
+
     /** What a majority says became of an order. Empty if it does not know of it yet. */
     public Optional<Outcome> outcome(Id128 order) {
         DirectoryQuorum quorum = calls.quorum();

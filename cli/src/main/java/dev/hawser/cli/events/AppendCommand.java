@@ -71,6 +71,7 @@ public final class AppendCommand extends HawserCommand {
                 throw CliException.unknown(e.getMessage() + "; repeat the command with --id " + event.id()
                         + ", which writes the event at most once");
             }
+            wrote("the event is stored; repeat the command with --id " + event.id() + ", which writes nothing more");
             terminal().println(json()
                     ? "{\"version\":" + done.version() + ",\"token\":\"" + done.token() + "\",\"duplicate\":"
                             + done.duplicate() + ",\"written\":" + done.written() + ",\"id\":"

@@ -80,6 +80,7 @@ public final class ImportCommand extends HawserCommand {
             throw CliException.unknown("nothing could be stored for " + timeout + " s: " + stuck.getMessage()
                     + ". Run the command again, which skips what is stored");
         }
+        wrote("every line is stored");
         long events = importer.written() + importer.skipped();
         print(new Imported(events, importer.written(), importer.skipped()), "Imported " + Names.count(events, "event")
                 + ": " + importer.written() + " written, " + importer.skipped() + " already there.");

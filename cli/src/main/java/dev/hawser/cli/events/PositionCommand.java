@@ -100,6 +100,7 @@ public abstract class PositionCommand extends HawserCommand {
             if (saved == null) {
                 throw CliException.of(ErrorCode.BAD_REQUEST, "there is no such position; see `hawser position list`");
             }
+            wrote("the position is reset");
             print(saved, "Reset " + Terminal.printable(name) + ".");
         }
     }
@@ -112,6 +113,7 @@ public abstract class PositionCommand extends HawserCommand {
         @Override
         void run(Positions positions) {
             boolean deleted = positions.delete(name);
+            wrote("the name is free");
             print(Map.of("deleted", deleted),
                     (deleted ? "Deleted " : "There is no position ") + Terminal.printable(name) + ".");
         }

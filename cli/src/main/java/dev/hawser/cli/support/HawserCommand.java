@@ -26,14 +26,28 @@ public abstract class HawserCommand implements Callable<Integer> {
 
     private @Nullable Terminal terminal;
     private int exitCode;
+    private @Nullable String written;
 
     protected abstract void run() throws Exception;
 
     @Override
     public final Integer call() throws Exception {
-        run();
-        terminal().flush();
+        try {
+            run();
+            terminal().flush();
+        } catch (Terminal.OutputClosed | Terminal.OutputFailed unprinted) {
+            Throwable cause = unprinted.getCause();
+            throw written == null
+                    ? unprinted
+                    : CliException.unknown("the result could not be printed ("
+                            + (cause == null ? "its reader has gone" : cause.getMessage()) + "), but " + written);
+        }
         return exitCode;
+    }
+
+    /** Notes a change to the cluster, after which a failure to print must not pass for a refusal. */
+    protected final void wrote(String what) {
+        written = what;
     }
 
     public final void attach(Terminal streams) {

@@ -17,6 +17,13 @@ public final class Terminal {
     public static final class OutputClosed extends RuntimeException {
     }
 
+    /** Standard output takes no more, as on a full disk. */
+    static final class OutputFailed extends UncheckedIOException {
+        OutputFailed(IOException cause) {
+            super(cause);
+        }
+    }
+
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final String CLEAR_LINE = "\r\033[K";
 
@@ -156,6 +163,6 @@ public final class Terminal {
     }
 
     private static RuntimeException closed(IOException problem) {
-        return "Broken pipe".equals(problem.getMessage()) ? new OutputClosed() : new UncheckedIOException(problem);
+        return "Broken pipe".equals(problem.getMessage()) ? new OutputClosed() : new OutputFailed(problem);
     }
 }
