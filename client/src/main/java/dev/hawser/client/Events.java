@@ -15,8 +15,13 @@ public final class Events {
         return Event.binary(newId(), type, data);
     }
 
-    /** A random UUID. */
+    /**
+     * A UUID of version 7: the time in milliseconds, and 74 random bits. Ids that rise are known to be new without a look at
+     * a stream's archived events.
+     */
     public static String newId() {
-        return UUID.randomUUID().toString();
+        UUID random = UUID.randomUUID();
+        return new UUID(System.currentTimeMillis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF),
+                random.getLeastSignificantBits()).toString();
     }
 }

@@ -1,10 +1,10 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.Event;
+import dev.hawser.client.Events;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a new event, as they are read from its object. */
@@ -37,7 +37,7 @@ final class EventFields {
         if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
-        return new Event(id != null ? id : UUID.randomUUID().toString(), type, data, json != null, metadata);
+        return new Event(id != null ? id : Events.newId(), type, data, json != null, metadata);
     }
 
     private static byte[] base64(BodyReader body, String text) {
