@@ -242,12 +242,17 @@ public final class HawserClient implements AutoCloseable {
 
     /** The cheapest form. {@code onReply} runs exactly once: on an I/O thread, or here if the request is refused. */
     public void send(Request request, Consumer<Reply> onReply) {
-        ioThreads.send(request, false, node, timeoutNanos, onReply);
+        ioThreads.send(request, false, false, node, timeoutNanos, onReply);
+    }
+
+    /** The same, but a duplicate that this call's own earlier attempt may have written is an unknown outcome. */
+    public void sendStrictly(Request request, Consumer<Reply> onReply) {
+        ioThreads.send(request, false, true, node, timeoutNanos, onReply);
     }
 
     /** For an append whose JSON has been checked. */
     void sendParsed(Request request, Consumer<Reply> onReply) {
-        ioThreads.send(request, true, node, timeoutNanos, onReply);
+        ioThreads.send(request, true, false, node, timeoutNanos, onReply);
     }
 
     /** Fails the calls in progress, ends the followers and closes the connections, for every view of this client. */

@@ -61,7 +61,7 @@ final class IoThreadGroup {
         return proven == null ? null : proven.map;
     }
 
-    void send(Request request, boolean parsed, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
+    void send(Request request, boolean parsed, boolean strict, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
         Reply.Failure refusal = Checks.refusal(request, parsed || local != null);
         if (refusal != null) {
             onReply.accept(refusal);
@@ -83,8 +83,10 @@ final class IoThreadGroup {
             return;
         }
         IoThread ioThread = ioThreadFor(request);
-        ioThread.submit(
-                new PendingCall(request, pinned, bytes, needsLease(request), ioThread.now(), timeoutNanos, onReply));
+        PendingCall call = new PendingCall(request, pinned, bytes, needsLease(request), ioThread.now(), timeoutNanos,
+                onReply);
+        call.strict = strict;
+        ioThread.submit(call);
     }
 
     /** A node that has only a retired key can get no lease, and is given a new key by named operations alone. */

@@ -46,6 +46,8 @@ final class PendingCall {
     DirectoryHead head;
     /** Whether it is for one channel only, and ends with that channel's first setback. */
     boolean probe;
+    /** Whether its caller must not be told "duplicate" of events that an earlier attempt may have written. */
+    boolean strict;
     /** The last node that answered. */
     @Nullable
     Identity answeredBy;
@@ -149,7 +151,7 @@ final class PendingCall {
     /**
      * Ends the attempt on a channel, and returns whether it was the one being waited for.
      *
-     * @param ranOrMayHave false only for a refusal; after anything else, no mere failure of the call is definite
+     * @param ranOrMayHave false only for a refusal, or for the answer that ends the call; after anything else, no mere failure of the call is definite
      */
     boolean attemptEnded(NodeChannel channel, boolean ranOrMayHave) {
         mayHaveRun |= ranOrMayHave;
@@ -174,6 +176,10 @@ final class PendingCall {
         for (int i = 0; i < abandoned.size(); i++) {
             abandoned.get(i).forget(this);
             mayHaveRun = true;
+        }
+        if (strict && mayHaveRun && reply instanceof Reply.Appended appended && appended.duplicate()) {
+            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the events are saved, by this request or by an earlier"
+                    + " one; send them again with the same ids for their version");
         }
         if (!(reply instanceof Reply.Failure failure)) {
             return reply;

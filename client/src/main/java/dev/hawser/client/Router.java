@@ -277,7 +277,7 @@ final class Router implements NodeChannel.Observer {
     }
 
     private void served(NodeChannel channel, PendingCall call, Reply reply) {
-        call.attemptEnded(channel, true);
+        call.attemptEnded(channel, false);
         hedges.answered(call, ioThread.now());
         if (call.request instanceof Request.Append append) {
             channel.appends.acknowledged(append.tenant(), call.startedAt, ioThread.now());

@@ -36,6 +36,23 @@ class OutcomeTest extends ClientFixture {
         assertEquals(1, cluster.events("s").size());
     }
 
+    @Test
+    void aStrictAppendIsADuplicateOnlyIfNoAttemptOfItsOwnMayHaveWritten() {
+        AtomicBoolean first = new AtomicBoolean(true);
+        onAppend((node, request) -> {
+            Reply reply = cluster.answer(node, request);
+            return first.getAndSet(false) ? refusal(ErrorCode.OUTCOME_UNKNOWN) : reply;
+        });
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN, assertInstanceOf(Reply.Failure.class, appendStrictly()).code());
+        assertEquals(new Reply.Appended(1, "token", 0), appendStrictly());
+    }
+
+    private Reply appendStrictly() {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        client.sendStrictly(new Request.Append(MockCluster.KEY, "t", "s", 0, event("a")), reply::complete);
+        return reply.join();
+    }
+
     @ParameterizedTest
     @CsvSource({"OVERLOADED, 0, OUTCOME_UNKNOWN", "FORBIDDEN, 0, OUTCOME_UNKNOWN",
             "UNAUTHENTICATED, 0, OUTCOME_UNKNOWN",

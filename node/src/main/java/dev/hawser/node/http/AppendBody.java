@@ -6,8 +6,14 @@ import dev.hawser.api.Request;
 import java.io.IOException;
 import java.util.List;
 
-/** The body of an append. */
-record AppendBody(long expectedVersion, List<Event> events) {
+/**
+ * The body of an append.
+ *
+ * @param firstIdIsNew whether this node made the first event's id
+ */
+record AppendBody(long expectedVersion, List<Event> events, boolean firstIdIsNew) {
+    private record Read(Event event, boolean idIsNew) {}
+
     private static final List<String> FIELDS = List.of("expected_version", "events");
 
     static AppendBody parse(byte[] bytes) {
@@ -16,7 +22,7 @@ record AppendBody(long expectedVersion, List<Event> events) {
 
     private static AppendBody read(BodyReader body) throws IOException {
         long expected = Request.Append.ANY_VERSION;
-        List<Event> events = null;
+        List<Read> events = null;
         BodyReader.Fields fields = body.object("the body", FIELDS);
         for (String field = fields.next(); field != null; field = fields.next()) {
             if (field.equals("events")) {
@@ -28,15 +34,16 @@ record AppendBody(long expectedVersion, List<Event> events) {
         if (events == null) {
             throw body.refuse("the body needs events, an array");
         }
-        return new AppendBody(expected, events);
+        return new AppendBody(expected, events.stream().map(Read::event).toList(),
+                !events.isEmpty() && events.getFirst().idIsNew);
     }
 
-    private static Event event(BodyReader body) throws IOException {
+    private static Read event(BodyReader body) throws IOException {
         EventFields event = new EventFields();
         BodyReader.Fields fields = body.object("an event", EventFields.NAMES);
         for (String field = fields.next(); field != null; field = fields.next()) {
             event.read(field, body);
         }
-        return event.toEvent(body);
+        return new Read(event.toEvent(body), event.id == null);
     }
 }

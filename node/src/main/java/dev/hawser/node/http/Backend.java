@@ -25,6 +25,9 @@ interface Backend {
     /** Serves the request here or on another node. A refusal is a {@link Reply.Failure}, never an exception. */
     CompletableFuture<Reply> send(Request request);
 
+    /** The same, but "duplicate" is never the result of this node's own retry. Where it may be, the outcome is unknown. */
+    CompletableFuture<Reply> sendStrictly(Request.Append append);
+
     /** For encoding large replies, which would hold up the other sockets of a connection's thread. */
     Executor bulk(Payer payer);
 }

@@ -12,20 +12,32 @@ import java.util.function.Consumer;
 final class Forwarder {
     private final BiConsumer<Request, Consumer<Reply>> local;
     private final BiConsumer<Request, Consumer<Reply>> remote;
+    private final BiConsumer<Request, Consumer<Reply>> strictRemote;
     private final LongAdder forwarded = new LongAdder();
 
-    /** {@code remote} routes and retries, as {@link HawserClient#send} does. It may be called on the engine's thread. */
-    Forwarder(BiConsumer<Request, Consumer<Reply>> local, BiConsumer<Request, Consumer<Reply>> remote) {
+    /** The remote ones route and retry, as a client's {@code send} and {@code sendStrictly} do, perhaps on the engine's thread. */
+    Forwarder(BiConsumer<Request, Consumer<Reply>> local, BiConsumer<Request, Consumer<Reply>> remote,
+            BiConsumer<Request, Consumer<Reply>> strictRemote) {
         this.local = local;
         this.remote = remote;
+        this.strictRemote = strictRemote;
     }
 
     CompletableFuture<Reply> send(Request request) {
+        return send(request, false);
+    }
+
+    /** See {@link Backend#sendStrictly}. */
+    CompletableFuture<Reply> sendStrictly(Request request) {
+        return send(request, true);
+    }
+
+    private CompletableFuture<Reply> send(Request request, boolean strict) {
         CompletableFuture<Reply> result = new CompletableFuture<>();
         local.accept(request, reply -> {
             if (reply instanceof Reply.Failure here && (here.isBurst() || anotherMayServe(request, here.code()))) {
                 forwarded.increment();
-                remote.accept(request, there -> result.complete(settle(here, there)));
+                (strict ? strictRemote : remote).accept(request, there -> result.complete(settle(here, there, strict)));
             } else {
                 result.complete(reply);
             }
@@ -47,9 +59,10 @@ final class Forwarder {
         };
     }
 
-    /** A refusal of the second attempt does not show that the first wrote nothing. */
-    private static Reply settle(Reply.Failure here, Reply there) {
-        boolean stillUnknown = here.code() == ErrorCode.OUTCOME_UNKNOWN && there instanceof Reply.Failure;
+    /** A refusal of the second attempt does not show that the first wrote nothing, and nor does a duplicate. */
+    private static Reply settle(Reply.Failure here, Reply there, boolean strict) {
+        boolean stillUnknown = here.code() == ErrorCode.OUTCOME_UNKNOWN && (there instanceof Reply.Failure
+                || (strict && there instanceof Reply.Appended appended && appended.duplicate()));
         return stillUnknown ? here : there;
     }
 }

@@ -101,18 +101,19 @@ public final class HttpServer implements AutoCloseable {
                     .addLast(new UnauthenticatedConnection(channel,
                             ((InetSocketAddress) channel.remoteAddress()).getAddress(),
                             handshakes, () -> secure(channel), node.refusals()));
-            api().attach(channel);
+            api(channel.parent()).attach(channel);
         } else {
             var _ = channel.close();
         }
     }
 
-    private synchronized HttpApi api() {
+    /** A caller can come before the constructor has returned, so this takes the listening socket from the caller's. */
+    private synchronized HttpApi api(Channel port) {
         if (api == null) {
             api = assemble(node);
-            Future<?> checks = listening.eventLoop().scheduleWithFixedDelay(this::endOutdatedSessions,
+            Future<?> checks = port.eventLoop().scheduleWithFixedDelay(this::endOutdatedSessions,
                     KEY_CHECK_MILLIS, KEY_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-            listening.closeFuture().addListener(_ -> checks.cancel(false));
+            port.closeFuture().addListener(_ -> checks.cancel(false));
         }
         return api;
     }
@@ -152,14 +153,8 @@ public final class HttpServer implements AutoCloseable {
 
     static HttpApi assemble(NodeContext node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
-        BiConsumer<Request, Consumer<Reply>> underLease = (request, reply) -> {
-            if (node.isKeyRetired()) {
-                reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node's key is retired; call another node"));
-            } else {
-                node.forward(request, client::send, reply);
-            }
-        };
-        Forwarder forwarder = new Forwarder(node::handle, underLease);
+        BiConsumer<Request, Consumer<Reply>> underLease = forwarding(node, client::send);
+        Forwarder forwarder = new Forwarder(node::handle, underLease, forwarding(node, client::sendStrictly));
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads());
         HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals());
@@ -170,6 +165,17 @@ public final class HttpServer implements AutoCloseable {
                 .add("GET", "/status", new StatusEndpoint(backend, client));
         new ProvisioningEndpoints(backend, client).addTo(api.endpoints());
         return api;
+    }
+
+    private static BiConsumer<Request, Consumer<Reply>> forwarding(NodeContext node,
+            BiConsumer<Request, Consumer<Reply>> sender) {
+        return (request, reply) -> {
+            if (node.isKeyRetired()) {
+                reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node's key is retired; call another node"));
+            } else {
+                node.forward(request, sender, reply);
+            }
+        };
     }
 
     private record NodeBackend(String cluster, Directory directory, Forwarder forwarder,
@@ -197,6 +203,11 @@ public final class HttpServer implements AutoCloseable {
         @Override
         public CompletableFuture<Reply> send(Request request) {
             return forwarder.send(request);
+        }
+
+        @Override
+        public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+            return forwarder.sendStrictly(append);
         }
     }
 }

@@ -32,8 +32,13 @@ final class StreamEndpoints {
         if (refusal != null) {
             throw Problem.of(refusal);
         }
-        return backend.send(append)
-                .thenApplyAsync(reply -> appended(Problem.expect(Reply.Appended.class, reply)), call.loop());
+        // Stored events must come first, so if the first is new, all are, and a duplicate is this node's own retry.
+        boolean allNew = body.firstIdIsNew();
+        int count = body.events().size();
+        return (allNew ? backend.send(append) : backend.sendStrictly(append)).thenApplyAsync(reply -> {
+            Reply.Appended done = Problem.expect(Reply.Appended.class, reply);
+            return appended(allNew ? new Reply.Appended(done.version(), done.token(), count) : done);
+        }, call.loop());
     }
 
     CompletableFuture<Response> read(HttpCall call) {
@@ -59,7 +64,8 @@ final class StreamEndpoints {
         String key = call.key();
         Target target = call.target();
         target.allow("prefix", "limit", "after");
-        return StreamList.fetch(request -> backend.send(request).thenApplyAsync(call::keep, call.loop()), key,
+        return StreamList.fetch(
+                request -> backend.send(request).thenApply(call::keep).thenApplyAsync(kept -> kept, call.loop()), key,
                 call.tenant(), Objects.requireNonNullElse(target.text("prefix"), ""), target.text("after"),
                 target.limit()).thenApply(StreamEndpoints::listing);
     }

@@ -42,6 +42,7 @@ class ConnectionTest implements Backend {
     private static final String BODY = "{\"events\":[{\"data\":1}]}";
 
     private final List<Request> requests = new ArrayList<>();
+    private final List<Request> strict = new ArrayList<>();
     private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
     private final List<Refusal> refusals = new ArrayList<>();
     /** The lobby holds four connections, and a lone tenant gets six. */
@@ -69,6 +70,12 @@ class ConnectionTest implements Backend {
         requests.add(request);
         replies.add(new CompletableFuture<>());
         return replies.getLast();
+    }
+
+    @Override
+    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+        strict.add(append);
+        return send(append);
     }
 
     @Override
@@ -307,6 +314,19 @@ class ConnectionTest implements Backend {
         exchange(channel, post("good", BODY.length()) + BODY);
         assertTrue(answer(channel, new Reply.Result(new byte[0])).startsWith("HTTP/1.1 504"));
         assertFalse(channel.isOpen());
+    }
+
+    @Test
+    void onlyAnAppendWhoseCallerChoseItsIdsCanBeADuplicate() {
+        EmbeddedChannel channel = open();
+        exchange(channel, post("good", BODY.length()) + BODY);
+        String out = answer(channel, new Reply.Appended(1, "tok", 0));
+        assertTrue(out.startsWith("HTTP/1.1 201") && out.contains("\"duplicate\":false,\"written\":1"), out);
+
+        String named = "{\"events\":[{\"id\":\"a\",\"data\":1}]}";
+        exchange(channel, post("good", named.length()) + named);
+        assertTrue(answer(channel, new Reply.Appended(1, "tok", 0)).startsWith("HTTP/1.1 200"));
+        assertEquals(List.of(requests.getLast()), strict);
     }
 
     @Test

@@ -35,9 +35,23 @@ class ForwarderTest {
         }
     }
 
+    @Test
+    void aStrictAppendIsNotCalledADuplicateOfItsOwnFirstAttempt() {
+        Reply duplicate = new Reply.Appended(1, "token", 0);
+        Reply unknown = failure(ErrorCode.OUTCOME_UNKNOWN);
+        assertEquals(unknown, forwarder(unknown, duplicate).sendStrictly(APPEND).join());
+        assertEquals(SERVED, forwarder(unknown, SERVED).sendStrictly(APPEND).join());
+        assertEquals(duplicate, forwarder(failure(ErrorCode.MISROUTED), duplicate).sendStrictly(APPEND).join());
+        assertEquals(duplicate, send(APPEND, unknown, duplicate));
+    }
+
     private static Reply send(Request request, Reply here, Reply there) {
-        return new Forwarder((_, reply) -> reply.accept(here), (_, reply) -> reply.accept(there))
-                .send(request).join();
+        return forwarder(here, there).send(request).join();
+    }
+
+    private static Forwarder forwarder(Reply here, Reply there) {
+        return new Forwarder((_, reply) -> reply.accept(here), (_, reply) -> reply.accept(there),
+                (_, reply) -> reply.accept(there));
     }
 
     private static Reply failure(ErrorCode code) {

@@ -94,6 +94,11 @@ class StreamPagesTest implements Backend {
     }
 
     @Override
+    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+        return send(append);
+    }
+
+    @Override
     public Payer payer(String key, String tenant) {
         return Payer.STRANGERS;
     }
