@@ -61,7 +61,7 @@ public final class Cursor {
             return new Anchor(skip == 0 ? after : after + 1, fingerprint);
         }
 
-        boolean isBefore(Place other) {
+        public boolean isBefore(Place other) {
             return after != other.after ? after < other.after : skip < other.skip;
         }
     }

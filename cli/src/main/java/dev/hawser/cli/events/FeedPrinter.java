@@ -108,9 +108,10 @@ final class FeedPrinter {
         }
     }
 
-    /** Prints a worker's share, a line for each event, until it has none and {@code finished} says so. */
+    /** Prints a worker's share, a line for each event, until {@code finished} says so. A busy one asks once a beat. */
     void work(Worker worker, Duration wait, BooleanSupplier finished) {
         saving(() -> {
+            long askedAt = System.nanoTime();
             while (left > 0) {
                 FeedBatch batch = worker.next(wait);
                 List<StoredEvent> events = batch.events();
@@ -119,8 +120,11 @@ final class FeedPrinter {
                 left -= end;
                 Reply.Failure trouble = worker.trouble();
                 note(trouble == null ? null : trouble.message());
-                if (events.isEmpty() && finished.getAsBoolean()) {
-                    break;
+                if (left > 0 && (events.isEmpty() || System.nanoTime() - askedAt > BEAT.toNanos())) {
+                    if (finished.getAsBoolean()) {
+                        break;
+                    }
+                    askedAt = System.nanoTime();
                 }
             }
         });

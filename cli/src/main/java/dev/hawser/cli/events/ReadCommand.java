@@ -15,7 +15,6 @@ import dev.hawser.client.feed.Worker;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -159,7 +158,9 @@ public final class ReadCommand extends HawserCommand {
             }
         }
         if (group != null) {
-            if (acceptLoss) {
+            String saved = acceptLoss ? feeds.positions(tenant).load(group).cursor() : null;
+            // The other workers of a sound position are left alone.
+            if (saved != null && !feeds.acceptLoss(scope, saved).equals(saved)) {
                 feeds.positions(tenant).acceptLoss(group);
             }
             work(feeds, new Group(tenant, group, scope, isEnd(where), Limits.PAGE_EVENTS, Duration.ofSeconds(patience)),
@@ -182,17 +183,11 @@ public final class ReadCommand extends HawserCommand {
 
     /** Without {@code --follow} it ends when the group has saved what was there, be it by taking over. */
     private void work(Feeds feeds, Group shared, EventPrinter printer) throws IOException {
-        Instant began = Instant.now();
+        String end = follow ? null : feeds.end(shared.scope());
         Worker worker = feeds.join(shared);
         new FeedPrinter(terminal(), feeds, shared.scope(), printer, limit, new WorkerBookmark(worker))
-                .work(worker, Duration.ofMillis(follow ? 1000 : 50), () -> {
-                    if (follow || !worker.save()) {
-                        return false;
-                    }
-                    Instant oldest = feeds.lag(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor())
-                            .oldest();
-                    return oldest == null || oldest.isAfter(began);
-                });
+                .work(worker, Duration.ofMillis(follow ? 1000 : 50), () -> end != null && worker.save()
+                        && !feeds.isShortOf(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor(), end));
     }
 
     static boolean isEnd(String start) {

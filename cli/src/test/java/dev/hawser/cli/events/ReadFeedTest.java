@@ -1,6 +1,7 @@
 package dev.hawser.cli.events;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +19,7 @@ import dev.hawser.cli.support.Json;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.ReadOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -265,6 +268,40 @@ class ReadFeedTest {
                 "1", "--position", "p", "--profile", scratch.cluster().adminProfile().toString()));
         assertTrue(err.toString(StandardCharsets.UTF_8).contains("another reader"));
         assertEquals("", hawser(0, "read", "paused", "--position", "p"));
+    }
+
+    @Test
+    void aGroupsCommandEndsThoughEventsKeepComing() {
+        hawser(0, "tenant", "create", "busy");
+        client.append("busy", "s", List.of(event(1)));
+        // Each batch that is printed brings another event, so no batch is empty.
+        OutputStream echo = new OutputStream() {
+            @Override
+            public void write(int next) {
+                client.append("busy", "s", List.of(event(2)));
+            }
+        };
+        assertEquals(0, Main.run(InputStream.nullInputStream(), echo, OutputStream.nullOutputStream(), "read", "busy",
+                "--raw", "--group", "g", "--profile", scratch.cluster().adminProfile().toString()));
+        assertFalse(hawser(0, "read", "busy", "--raw", "--position", "g").contains("1"));
+    }
+
+    @Test
+    void aCommandThatHasWrittenAndCannotPrintDoesNotSayThatItFailed() {
+        OutputStream full = new OutputStream() {
+            @Override
+            public void write(int next) throws IOException {
+                throw new IOException("No space left on device");
+            }
+        };
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        ToIntFunction<String> exitCode = words -> Main.run(InputStream.nullInputStream(), full, err,
+                (words + " --profile " + scratch.cluster().adminProfile()).split(" "));
+        hawser(0, "tenant", "create", "unprinted");
+        assertEquals(3, exitCode.applyAsInt("append unprinted s --format binary"));
+        assertEquals(1, exitCode.applyAsInt("read unprinted s"));
+        String id = client.read("unprinted", "s", ReadOptions.forward()).events().getFirst().event().id();
+        assertTrue(err.toString(StandardCharsets.UTF_8).contains("--id " + id));
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The shards that one feed reads, by slot. */
 record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> ids) {
@@ -27,6 +28,26 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
     /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
         return send(from.slot(), from.after(), limit, waitMillis, from.seen());
+    }
+
+    /** As {@link #ask}, for a reader: a {@link Slice} whose events have room, or a refusal. */
+    CompletableFuture<Fetched> fetch(Cursor.Place from, int limit, int waitMillis) {
+        return digest(from, limit, waitMillis, slice -> {
+            Reply.Failure noRoom = sender.hold(slice.events());
+            return noRoom == null ? slice : new Fetched.Refused(noRoom);
+        });
+    }
+
+    /** As {@link #ask}, for one who only counts: a {@link Tally} that misses nothing committed, or a refusal. */
+    CompletableFuture<Fetched> count(Cursor.Place from, int limit) {
+        return digest(from, limit, 0, Tally::of);
+    }
+
+    private CompletableFuture<Fetched> digest(Cursor.Place from, int limit, int waitMillis,
+            Function<Slice, Fetched> keep) {
+        return ask(from, limit, waitMillis).thenApply(reply -> reply instanceof Reply.Failure failure
+                ? new Fetched.Refused(failure)
+                : keep.apply(Slice.of(from, (Reply.FeedPage) reply, scope)));
     }
 
     private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen) {

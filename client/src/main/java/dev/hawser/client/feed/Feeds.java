@@ -17,6 +17,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,11 @@ public final class Feeds {
     /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
     public interface Sender {
         CompletableFuture<Reply> send(Request request);
+
+        /** Hears of the events that are kept for a reader, as they arrive. A refusal drops them. */
+        default Reply.@Nullable Failure hold(List<StoredEvent> events) {
+            return null;
+        }
     }
 
     private final Sender sender;
@@ -144,7 +151,15 @@ public final class Feeds {
     public Lag lag(FeedScope scope, @Nullable String cursor) {
         scheduler.requireMayBlock();
         FeedShards shards = await(shardsOf(scope));
-        return await(new Survey(shards, parse(cursor, scope, shards.width()), scheduler).lag(slot -> true, Lag.MOST));
+        return await(new Survey(shards, parse(cursor, scope, shards.width()), scheduler).lag(Lag.MOST));
+    }
+
+    /** Whether a reader with this cursor has yet to get an event that lies before {@code end}, another of the feed's. */
+    public boolean isShortOf(FeedScope scope, @Nullable String cursor, String end) {
+        scheduler.requireMayBlock();
+        FeedShards shards = await(shardsOf(scope));
+        return await(new Survey(shards, parse(cursor, scope, shards.width()), scheduler)
+                .findsEventBefore(parse(end, scope, shards.width()), slot -> true));
     }
 
     /** Becomes a worker of a group that shares a tenant's whole feed. Close the result. */
@@ -250,6 +265,18 @@ public final class Feeds {
             throw HawserException.of(failure);
         }
         return type.cast(reply);
+    }
+
+    /** Waits at most so long, and says whether the future has completed, in whichever way. */
+    static boolean endsWithin(CompletableFuture<?> future, long millis) {
+        try {
+            future.get(millis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException forTheCallerToSee) {
+            // The future itself tells.
+        }
+        return future.isDone();
     }
 
     static <T> T await(CompletableFuture<T> future) {

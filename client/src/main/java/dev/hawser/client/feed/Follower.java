@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,8 @@ public final class Follower implements AutoCloseable {
     /** As it stood when events last began to be held. */
     private @Nullable Instant deliveredCurrentAt;
     private int fetching;
+    /** Slots whose fetch is overdue, and has given up its room in the window. At most another window of them. */
+    private final Set<Integer> late = new HashSet<>();
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
     private Reply.@Nullable Failure refusal;
     private boolean closed;
@@ -156,21 +160,36 @@ public final class Follower implements AutoCloseable {
     }
 
     private void ask(int slot, int limit, int waitMillis) {
-        CompletableFuture<Void> unused = shards.ask(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
-                .thenAcceptAsync(reply -> receive(slot, limit > 0, reply), scheduler);
+        CompletableFuture<Fetched> answer = shards.fetch(fetched.place(slot), limit,
+                progress.get(slot).ask(waitMillis));
+        if (limit > 0 && !narrow()) {
+            Future<?> timer = scheduler.schedule(() -> overdue(slot, answer), Progress.OVERDUE_MILLIS);
+            CompletableFuture<Boolean> unused = answer.thenApply(answered -> timer.cancel(false));
+        }
+        CompletableFuture<Void> unused = answer.thenAcceptAsync(reply -> receive(slot, limit > 0, reply), scheduler);
     }
 
-    private void receive(int slot, boolean wasFetch, Reply reply) {
+    /** Shards go down together, so those that wait for room first show that they still answer. */
+    private synchronized void overdue(int slot, CompletableFuture<Fetched> answer) {
+        if (!answer.isDone()) {
+            fetching -= late.size() < FeedShards.WINDOW && late.add(slot) ? 1 : 0;
+            while (!due.isEmpty()) {
+                awaitEvents(due.remove());
+            }
+        }
+    }
+
+    private void receive(int slot, boolean wasFetch, Fetched reply) {
         CompletableFuture<Boolean> waiting;
         synchronized (this) {
-            fetching -= wasFetch ? 1 : 0;
+            fetching -= wasFetch && !late.remove(slot) ? 1 : 0;
             if (stopped()) {
                 return;
             }
-            if (reply instanceof Reply.Failure failure) {
-                failed(slot, failure);
+            if (reply instanceof Fetched.Refused refused) {
+                failed(slot, refused.failure());
             } else {
-                advance(slot, (Reply.FeedPage) reply, wasFetch);
+                advance(slot, reply.expect(Slice.class), wasFetch);
             }
             fetchDue();
             if (held.isEmpty() && refusal == null) {
@@ -181,8 +200,7 @@ public final class Follower implements AutoCloseable {
         waiting.complete(true);
     }
 
-    private void advance(int slot, Reply.FeedPage page, boolean wasFetch) {
-        Slice slice = Slice.of(fetched.place(slot), page, shards.scope());
+    private void advance(int slot, Slice slice, boolean wasFetch) {
         fetched.moveTo(slice.end());
         if (!slice.events().isEmpty()) {
             deliveredCurrentAt = currentAt();
@@ -190,7 +208,7 @@ public final class Follower implements AutoCloseable {
         } else if (held.isEmpty()) {
             delivered.moveTo(slice.end());
         }
-        progress.get(slot).answered(page, wasFetch);
+        progress.get(slot).answered(slice, wasFetch);
         if (slice.more()) {
             due.add(slot);
         } else {

@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -25,79 +23,119 @@ final class Lookout {
     private static final int LOOK_EVERY_MILLIS = 400;
     /** A look that takes longer goes on beside the work. */
     private static final int LOOK_MILLIS = 100;
+    /** A ticket carries only how far a look has come, so one is given this long to get somewhere. */
+    private static final int LAST_LOOK_MILLIS = 1000;
+    /** As {@code since}: the watch begins again at the next meeting. */
+    private static final long NOT_YET = Long.MAX_VALUE;
 
     /** @param since when that save was first seen, or else when an event was first seen waiting */
     private record Watch(long id, long wroteAt, long since, boolean eventWaits) {}
 
-    private record Look(Watch watch, Cursor clear, CompletableFuture<Lag> lag) {}
-
     private final FeedShards shards;
     private final Executor executor;
+    private final LongSupplier clock;
+    /** On every member, this worker included. */
     private final Map<Long, Watch> watches = new HashMap<>();
+    /** Each lasts as long as its member's watch. */
     private final Map<Long, Look> looks = new HashMap<>();
     private final long lookEveryMillis;
     private long lookedAt;
 
-    Lookout(FeedShards shards, Executor executor, long roundMillis) {
+    Lookout(FeedShards shards, Executor executor, LongSupplier clock, long roundMillis) {
         lookEveryMillis = Math.max(LOOK_EVERY_MILLIS, roundMillis);
         this.shards = shards;
         this.executor = executor;
+        this.clock = clock;
     }
 
-    /** @param clear is moved on over stretches that have no event, so that none is searched twice */
-    Set<Long> stalled(Roster roster, long self, Cursor clear, long now) {
-        watches.keySet().removeIf(id -> !roster.has(id));
-        looks.keySet().removeIf(id -> !roster.has(id));
-        boolean due = Math.abs(now - lookedAt) >= lookEveryMillis;
-        lookedAt = due ? now : lookedAt;
+    /** Ids are never used twice, so this shows that the roster is of the group that was being watched. */
+    boolean knowsAnyOf(Roster roster) {
+        return watches.keySet().stream().anyMatch(roster::has);
+    }
+
+    /** A version of the position in whose roster this member was seen, or 0. */
+    long seenAt(long id) {
+        Watch watch = watches.get(id);
+        return watch == null ? 0 : watch.wroteAt;
+    }
+
+    /** Begins anew to watch each member that has saved. */
+    void note(Roster roster) {
+        long now = clock.getAsLong();
+        List.copyOf(watches.keySet()).stream().filter(id -> !roster.has(id)).forEach(this::drop);
         for (Roster.Member member : roster.members()) {
             Watch watch = watches.get(member.id());
             if (watch == null || watch.wroteAt != member.wroteAt() || watch.since > now + SILENCE_MILLIS) {
+                drop(member.id());
                 watches.put(member.id(), new Watch(member.id(), member.wroteAt(), now, false));
-            } else if (due && member.id() != self && !watch.eventWaits && now - watch.since >= SILENCE_MILLIS) {
-                looks.computeIfAbsent(member.id(), id -> look(roster, watch, clear.copy()));
             }
         }
-        awaitLooks();
-        looks.values().removeIf(look -> absorb(look, clear, now));
+    }
+
+    /** @param clear is moved on over stretches that have no event, so that none is searched twice */
+    Set<Long> stalled(Roster roster, long self, Cursor clear) {
+        long now = clock.getAsLong();
+        if (Math.abs(now - lookedAt) >= lookEveryMillis) {
+            lookedAt = now;
+            for (int slot = 0; slot < roster.owners().size(); slot++) {
+                Watch watch = watches.get(roster.owners().get(slot));
+                if (watch != null && watch.id != self && !watch.eventWaits && now - watch.since >= SILENCE_MILLIS) {
+                    looks.computeIfAbsent(watch.id, id -> new Look(shards, clear, executor)).search(slot, clear);
+                }
+            }
+            awaitLooks(LOOK_MILLIS);
+        }
+        absorb(clear);
         return roster.members().stream().filter(member -> {
             Watch watch = watches.get(member.id());
             return watch != null && watch.eventWaits && now - watch.since >= member.patienceMillis();
         }).map(Roster.Member::id).collect(Collectors.toSet());
     }
 
-    /** Time in which this worker could not reach the cluster says nothing of the others. */
+    /** Before a ticket is written. */
+    void finish(Cursor clear) {
+        if (!awaitLooks(0)) {
+            awaitLooks(LAST_LOOK_MILLIS);
+            lookedAt = clock.getAsLong();
+        }
+        absorb(clear);
+        endLooks();
+    }
+
+    /** Time in which this worker could not reach the position says nothing of the others. */
     void forget() {
-        watches.clear();
+        watches.replaceAll((id, watch) -> new Watch(id, watch.wroteAt, NOT_YET, false));
+        endLooks();
+    }
+
+    private void endLooks() {
+        looks.values().forEach(Look::stop);
         looks.clear();
     }
 
-    private Look look(Roster roster, Watch watch, Cursor clear) {
-        return new Look(watch, clear, new Survey(shards, clear, executor).lag(slot -> roster.owns(watch.id, slot), 1));
-    }
-
-    private void awaitLooks() {
-        try {
-            CompletableFuture.allOf(looks.values().stream().map(Look::lag).toArray(CompletableFuture<?>[]::new))
-                    .get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException noVerdict) {
-            // A shard that cannot be read is not its worker's fault.
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+    private void drop(long id) {
+        watches.remove(id);
+        Look look = looks.remove(id);
+        if (look != null) {
+            look.stop();
         }
     }
 
-    private boolean absorb(Look look, Cursor clear, long now) {
-        if (!look.lag.isDone()) {
-            return false;
-        }
-        if (!look.lag.isCompletedExceptionally()) {
-            clear.catchUp(look.clear, slot -> true);
-            if (look.lag.join().events() > 0) {
-                watches.replace(look.watch.id, look.watch, new Watch(look.watch.id, look.watch.wroteAt, now, true));
+    private boolean awaitLooks(int millis) {
+        return Feeds.endsWithin(
+                CompletableFuture.allOf(looks.values().stream().map(Look::ended).toArray(CompletableFuture<?>[]::new)),
+                millis);
+    }
+
+    private void absorb(Cursor clear) {
+        looks.forEach((id, look) -> {
+            if (look.report(clear)) {
+                watches.computeIfPresent(id,
+                        (same, watch) -> watch.eventWaits
+                                ? watch
+                                : new Watch(id, watch.wroteAt, clock.getAsLong(), true));
             }
-        }
-        return true;
+        });
     }
 
     void write(WireWriter out) {

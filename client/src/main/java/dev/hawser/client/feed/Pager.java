@@ -79,27 +79,27 @@ final class Pager {
     }
 
     private CompletableFuture<FeedBatch> ask(int wave, int share) {
-        List<CompletableFuture<Reply>> replies = current.stream().limit(wave)
-                .map(slot -> shards.ask(reached.place(slot), share, 0)).toList();
+        List<CompletableFuture<Fetched>> replies = current.stream().limit(wave)
+                .map(slot -> shards.fetch(reached.place(slot), share, 0)).toList();
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                 .thenComposeAsync(done -> absorb(replies, share > 0), executor);
     }
 
-    private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Reply>> replies, boolean fetched) {
+    private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Fetched>> replies, boolean fetched) {
         // Also from shards that this page has no room for: a reader should not go on with a cursor that is refused.
-        for (CompletableFuture<Reply> reply : replies) {
-            if (reply.join() instanceof Reply.Failure failure && !failure.code().isPassing()) {
-                throw HawserException.of(failure);
+        for (CompletableFuture<Fetched> reply : replies) {
+            if (reply.join() instanceof Fetched.Refused refused && !refused.failure().code().isPassing()) {
+                throw HawserException.of(refused.failure());
             }
         }
         Reply.Failure trouble = null;
         for (int i = 0; i < replies.size() && !full(); i++) {
             int slot = current.remove();
-            Reply reply = replies.get(i).join();
-            if (!(reply instanceof Reply.Failure failure)) {
-                take(Slice.of(reached.place(slot), (Reply.FeedPage) reply, shards.scope()).first(limit - count));
+            Fetched reply = replies.get(i).join();
+            if (!(reply instanceof Fetched.Refused refused)) {
+                take(reply.expect(Slice.class).first(limit - count));
             } else if (fetched) {
-                trouble = failure;
+                trouble = refused.failure();
                 waiting.add(slot);
             } else {
                 // The shards before it must still give their events.

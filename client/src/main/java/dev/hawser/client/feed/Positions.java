@@ -6,6 +6,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.Events;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.StreamList;
@@ -14,10 +15,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Positions {
     public static final int NAME_BYTES = Limits.NAME_BYTES - Limits.POSITION_PREFIX.length();
+    /** Ids rise by length first, so this puts a save above the random UUIDs that earlier releases saved. */
+    private static final String ID_PREFIX = "s-";
 
     /**
      * What a name holds.
@@ -88,7 +90,35 @@ public final class Positions {
     }
 
     CompletableFuture<Held> read(String name) {
-        return sender.send(new Request.Read(key, tenant, stream(name), 0, 1, true, null)).thenApply(reply -> {
+        return read(name, 0);
+    }
+
+    /**
+     * What the name held just before a worker left its roster, or null if the worker was not in it at {@code seenAt}. An
+     * id is in the roster for one stretch of versions, which has ended by {@code goneAt}.
+     */
+    @Nullable
+    Held lastWith(String name, long worker, long seenAt, long goneAt) {
+        Held last = seenAt == 0 || seenAt >= goneAt ? null : Feeds.await(read(name, seenAt));
+        if (last == null || !last.roster.has(worker)) {
+            return null;
+        }
+        for (long in = seenAt, out = goneAt; out - in > 1;) {
+            long middle = (in + out) / 2;
+            Held held = Feeds.await(read(name, middle));
+            if (held.roster.has(worker)) {
+                last = held;
+                in = middle;
+            } else {
+                out = middle;
+            }
+        }
+        return last;
+    }
+
+    /** Version 0 is the newest. */
+    private CompletableFuture<Held> read(String name, long version) {
+        return sender.send(new Request.Read(key, tenant, stream(name), version, 1, true, null)).thenApply(reply -> {
             List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
             if (newest.isEmpty()) {
                 return new Held(new Saved(null, 0), Roster.NONE);
@@ -135,7 +165,7 @@ public final class Positions {
     /** Frees the name, and stops its group's workers. Returns false if it held nothing. */
     public boolean delete(String name) {
         try {
-            return replace(name, cursor -> cursor == null ? null : "") != null;
+            return replace(name, old -> old.saved.cursor == null ? null : "") != null;
         } catch (HawserException refusal) {
             // Such a node takes the deletion for a bad cursor.
             throw refusal.code() != ErrorCode.BAD_TOKEN
@@ -160,28 +190,31 @@ public final class Positions {
 
     /**
      * {@linkplain Feeds#acceptLoss Moves a position back to the cut} wherever a restore lost its place, so that its readers
-     * or its group can go on. One that was not lost stays as it is. Returns null if the name holds nothing.
+     * or its group can go on. One that was not lost stays where it is, but its workers go back to it, since their own
+     * places may be lost. Returns null if the name holds nothing.
      */
     public @Nullable Saved acceptLoss(String name) {
-        Saved rewound = replace(name, cursor -> {
+        Saved rewound = replace(name, old -> {
+            String cursor = old.saved.cursor;
             FeedScope scope = cursor == null ? null : feeds.scopeOf(tenant, cursor);
             if (cursor == null || scope == null) {
                 return null;
             }
             String kept = feeds.acceptLoss(scope, cursor);
-            return kept.equals(cursor) ? null : kept;
+            return kept.equals(cursor) && old.roster.members().isEmpty() ? null : kept;
         });
         Saved saved = rewound == null ? load(name) : rewound;
         return saved.cursor == null ? null : saved;
     }
 
     /** Saves over whatever others save meanwhile, unless the change gives null. */
-    private @Nullable Saved replace(String name, UnaryOperator<@Nullable String> change) {
+    private @Nullable Saved replace(String name, Function<Held, @Nullable String> change) {
+        scheduler.requireMayBlock();
         while (true) {
-            Saved old = load(name);
-            String text = change.apply(old.cursor);
+            Held old = Feeds.await(read(name));
+            String text = change.apply(old);
             try {
-                return text == null ? null : settle(write(name, text, Roster.NONE, old.version));
+                return text == null ? null : settle(write(name, text, Roster.NONE, old.saved.version));
             } catch (VersionConflictException someoneWasFirst) {
                 // Each conflict is another's progress.
             }
@@ -233,7 +266,7 @@ public final class Positions {
         boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
                 && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);
-        Event event = new Event(last != null && isRetry ? last.eventId : UUID.randomUUID().toString(),
+        Event event = new Event(last != null && isRetry ? last.eventId : ID_PREFIX + Events.newId(),
                 Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class Progress {
     static final int POLL_MILLIS = 5000;
     /** By then a replica has answered or refused, and the client has asked another. */
-    private static final int OVERDUE_MILLIS = 2000;
+    static final int OVERDUE_MILLIS = 2000;
 
     private final int shard;
     private Reply.@Nullable Failure failure;
     private @Nullable Instant currentAt;
     private long proofDueAt = System.nanoTime();
+    /** The last try at a proof found a backlog, so the next comes as soon as that is fetched. */
+    private boolean proofOwed;
 
     private boolean asking;
     private long askedAtNanos;
@@ -45,17 +47,20 @@ final class Progress {
     }
 
     /** @param fetched false if the request asked only whether there are events */
-    void answered(Reply.FeedPage page, boolean fetched) {
+    void answered(Slice page, boolean fetched) {
         asking = false;
         failure = null;
         long now = System.nanoTime();
-        boolean proven = !page.more() && (waitMillis == 0 || page.events().isEmpty());
+        boolean proven = !page.more() && (waitMillis == 0 || page.bare());
         if (proven) {
             long waited = Math.min(waitMillis, TimeUnit.NANOSECONDS.toMillis(now - askedAtNanos));
             currentAt = askedAt.plusMillis(Math.max(0, waited - Request.Feed.PROOF_AGE_MILLIS));
         }
         if (proven || (waitMillis == 0 && fetched)) {
             proofDueAt = now + TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
+            proofOwed = !proven;
+        } else if (proofOwed && !page.more()) {
+            proofDueAt = now;
         }
     }
 

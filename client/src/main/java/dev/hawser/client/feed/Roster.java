@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -16,11 +17,11 @@ import java.util.stream.Stream;
  * and only at the version that the writer saw. Times in it are versions of that position.
  *
  * @param founded when the group last began, which a reset makes it do anew; 0 for a position that is no group's
- * @param types a hash of the types that the workers read
+ * @param types {@linkplain #hash a hash} of the types that the workers read
  * @param lastEviction a worker that has not written since may be dead too, and is given nothing
  * @param owners a worker's id for each slot, or {@link #NOBODY}
  */
-record Roster(long founded, int types, long lastEviction, List<Member> members, List<Long> owners) {
+record Roster(long founded, long types, long lastEviction, List<Member> members, List<Long> owners) {
     static final Roster NONE = new Roster(0, 0, 0, List.of(), List.of());
     static final long NOBODY = 0;
     /** So that an owner takes one byte, and a roster of 4,096 shards fits in an event's metadata. */
@@ -32,8 +33,20 @@ record Roster(long founded, int types, long lastEviction, List<Member> members, 
     /** @param wroteAt when it last saved */
     record Member(long id, long wroteAt, int patienceMillis) {}
 
-    static Roster found(long version, int types, int width) {
-        return new Roster(version, types, 0, List.of(), Collections.nCopies(width, NOBODY));
+    static Roster found(long version, Set<String> types, int width) {
+        return new Roster(version, hash(types), 0, List.of(), Collections.nCopies(width, NOBODY));
+    }
+
+    /** A worker of format 3's release keeps only the low half of the hash, in which the empty type looks like every type. */
+    boolean isFor(Set<String> read) {
+        long hash = hash(read);
+        return types == 0 ? read.isEmpty() : types == hash || types == (int) hash;
+    }
+
+    private static long hash(Set<String> types) {
+        List<String> sorted = types.stream().sorted().toList();
+        return Sha256.of(new WireWriter().list(sorted, (type, out) -> out.string(type))).a() << Integer.SIZE
+                | Integer.toUnsignedLong(String.join("\n", sorted).hashCode());
     }
 
     boolean has(long id) {
@@ -128,7 +141,7 @@ record Roster(long founded, int types, long lastEviction, List<Member> members, 
 
     private static Roster read(WireReader in) {
         long founded = in.number();
-        int types = (int) in.i64();
+        long types = in.i64();
         long lastEviction = in.number();
         List<Member> members = in.list(MOST_MEMBERS, each -> new Member(each.i64(), each.number(), each.smallNumber()));
         return new Roster(founded, types, lastEviction, members, in.list(1 << 16, each -> {

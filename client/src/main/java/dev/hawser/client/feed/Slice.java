@@ -14,13 +14,15 @@ import java.util.List;
  * @param places for each event, the place just after it
  * @param end the place after the whole page, which may lie past other tenants' entries
  * @param filtered whether events of other types were passed
+ * @param bare whether the page had no event at all
  */
-record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more, boolean filtered) {
+record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more, boolean filtered,
+        boolean bare) implements Fetched {
     /** Drops what the reader at {@code from} has seen, and what the feed does not carry. */
     static Slice of(Cursor.Place from, Reply.FeedPage page, FeedScope scope) {
         List<StoredEvent> all = page.events();
-        List<StoredEvent> events = new ArrayList<>(all.size());
-        List<Cursor.Place> places = new ArrayList<>(all.size());
+        List<StoredEvent> events = new ArrayList<>();
+        List<Cursor.Place> places = new ArrayList<>();
         int rank = 0;
         boolean filtered = false;
         for (int i = 0; i < all.size(); i++) {
@@ -42,13 +44,14 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place e
         Cursor.Place end = page.through() >= from.seen().index()
                 ? Cursor.Place.after(from.slot(), page.anchorAt(page.through()))
                 : from;
-        return new Slice(events, places, end, page.more(), filtered);
+        return new Slice(events, places, end, page.more(), filtered, all.isEmpty());
     }
 
     /** At most {@code count} events, which must be one or more. */
     Slice first(int count) {
         return count >= events.size()
                 ? this
-                : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true, filtered);
+                : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true, filtered,
+                        false);
     }
 }

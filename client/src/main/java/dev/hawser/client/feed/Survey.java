@@ -6,13 +6,14 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,38 +61,49 @@ final class Survey {
                 });
     }
 
-    /** Counts about {@code most} events of some slots. The cursor moves on as far as it can without passing one. */
-    CompletableFuture<Lag> lag(IntPredicate slots, int most) {
-        IntStream.range(0, shards.width()).filter(slots).mapToObj(cursor::place).forEach(due::add);
-        return count(most);
+    /** Counts about {@code most} events. */
+    CompletableFuture<Lag> lag(int most) {
+        IntStream.range(0, shards.width()).mapToObj(cursor::place).forEach(due::add);
+        return count(most, this::add);
     }
 
-    private CompletableFuture<Lag> count(int most) {
+    /** Whether, in these slots, a reader would get an event on its way to {@code end}. */
+    CompletableFuture<Boolean> findsEventBefore(Cursor end, IntPredicate slots) {
+        IntStream.range(0, shards.width()).filter(slots).mapToObj(cursor::place)
+                .filter(place -> place.isBefore(end.place(place.slot()))).forEach(due::add);
+        return count(1, tally -> {
+            Cursor.Place last = end.place(tally.end().slot());
+            if (tally.events() > 0 && !last.isBefore(tally.first())) {
+                events++;
+            } else if (tally.more() && tally.end().isBefore(last)) {
+                due.add(tally.end());
+            }
+        }).thenApply(lag -> lag.events() > 0);
+    }
+
+    private CompletableFuture<Lag> count(int most, Consumer<Tally> add) {
         if (due.isEmpty() || events >= most || (events > 0 && bytes >= MOST_BYTES)) {
             return CompletableFuture.completedFuture(new Lag(events, !due.isEmpty(), oldest));
         }
-        List<Cursor.Place> wave = due.stream().limit(FeedShards.WINDOW).toList();
         // Even to find one event, many saved positions may have to be passed.
         int limit = Math.min(Limits.PAGE_EVENTS, 100 + most);
-        List<CompletableFuture<Reply>> replies = wave.stream().map(from -> shards.ask(from, limit, 0)).toList();
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)).thenComposeAsync(done -> {
-            replies.forEach(reply -> add(due.remove(), Feeds.expect(Reply.FeedPage.class, reply.join())));
-            return count(most);
+        List<CompletableFuture<Fetched>> wave = new ArrayList<>();
+        while (!due.isEmpty() && wave.size() < FeedShards.WINDOW) {
+            wave.add(shards.count(due.remove(), limit));
+        }
+        return CompletableFuture.allOf(wave.toArray(CompletableFuture<?>[]::new)).thenComposeAsync(done -> {
+            wave.forEach(reply -> add.accept(reply.join().expect(Tally.class)));
+            return count(most, add);
         }, executor);
     }
 
-    private void add(Cursor.Place from, Reply.FeedPage page) {
-        Slice slice = Slice.of(from, page, shards.scope());
-        if (!slice.events().isEmpty()) {
-            Instant first = Instant.ofEpochMilli(slice.events().get(0).timeMillis());
-            oldest = oldest == null || first.isBefore(oldest) ? first : oldest;
-            events += slice.events().size();
-            bytes += StoredEvent.dataBytes(slice.events());
-        } else if (from.equals(cursor.place(from.slot()))) {
-            cursor.moveTo(slice.end());
-        }
-        if (slice.more()) {
-            due.add(slice.end());
+    private void add(Tally tally) {
+        Instant first = tally.oldest();
+        oldest = oldest == null || (first != null && first.isBefore(oldest)) ? first : oldest;
+        events += tally.events();
+        bytes += tally.bytes();
+        if (tally.more()) {
+            due.add(tally.end());
         }
     }
 }

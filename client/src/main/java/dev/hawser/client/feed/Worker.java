@@ -11,11 +11,12 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class Worker implements AutoCloseable {
     private static final int PATIENCE_PARTS = 5;
     /** An idle worker must find an event, and save it, before the others take it for dead. */
     private static final int ROUNDS_IN_PATIENCE = 4;
+    /** How long past its wait a call goes on for a shard that may be only slow. */
+    private static final int OVERTIME_MILLIS = 10_000;
     private static final SecureRandom IDS = new SecureRandom();
 
     private enum Purpose {
@@ -49,6 +52,7 @@ public final class Worker implements AutoCloseable {
     private final FeedShards shards;
     private final Scheduler scheduler;
     private final Lookout lookout;
+    private final Outages outages;
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
 
@@ -78,7 +82,8 @@ public final class Worker implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = clock;
         positions = feeds.positions(group.tenant());
-        lookout = new Lookout(shards, scheduler, roundMillis());
+        lookout = new Lookout(shards, scheduler, clock, roundMillis());
+        outages = new Outages(shards);
         done = parse(null);
     }
 
@@ -105,7 +110,9 @@ public final class Worker implements AutoCloseable {
                 handedAt = clock.getAsLong();
                 return batch;
             }
-            long left = TimeUnit.MILLISECONDS.convert(wait.minusNanos(System.nanoTime() - began));
+            long left = Math.min(Integer.MAX_VALUE,
+                    TimeUnit.MILLISECONDS.convert(wait.minusNanos(System.nanoTime() - began)))
+                    + (outages.isUndecided() ? OVERTIME_MILLIS : 0);
             if (left <= 0) {
                 break;
             }
@@ -130,7 +137,8 @@ public final class Worker implements AutoCloseable {
 
     /**
      * Takes the last batch as handled, and saves now. Returns false, and saves nothing, if this worker has lost its
-     * shards since it last saved: others get those events again. It rejoins by itself.
+     * shards since it last saved, or one that it has read no longer answers: those events come again, to it or to
+     * others. It rejoins by itself.
      */
     public synchronized boolean save() {
         scheduler.requireMayBlock();
@@ -163,12 +171,17 @@ public final class Worker implements AutoCloseable {
             scheduler.requireMayBlock();
             closed = true;
             notifyAll();
+            lookout.forget();
             meet(Purpose.LEAVE);
         }
     }
 
     /** All that this worker knows, with its last batch taken as handled, for {@link Feeds#resume}. */
     public synchronized String ticket() {
+        long looking = clock.getAsLong();
+        lookout.finish(done);
+        // The batch has not yet reached its handler.
+        handedAt += clock.getAsLong() - looking;
         Cursor after = done.copy();
         if (inHand != null) {
             advance(after, inHand);
@@ -216,35 +229,49 @@ public final class Worker implements AutoCloseable {
 
     private void resize(int events, long since) {
         if (events > 0) {
-            long fit = events * group.patience().toMillis() / PATIENCE_PARTS / Math.max(1, clock.getAsLong() - since);
-            batchSize = (int) Math.max(1, Math.min(group.limit(), fit));
+            long aim = group.patience().toMillis() / PATIENCE_PARTS;
+            long took = Math.max(1, clock.getAsLong() - since);
+            // A handler may take as long for one event as for many, which only a larger batch can show.
+            long least = took <= 2 * aim ? events + 1L : 1;
+            batchSize = (int) Math.min(group.limit(), Math.max(least, events * aim / took));
         }
     }
 
     /** Null if there was nothing to read from. */
     private @Nullable FeedBatch attempt() {
+        boolean met = false;
         try {
             if (hasPassed(MEET_MILLIS, metAt)) {
                 meet(Purpose.ROUTINE);
             }
-            FeedBatch batch = roster.load(id) == 0 ? null : fetch();
-            trouble = null;
+            met = true;
+            FeedBatch batch = fetch();
+            trouble = outages.trouble();
             return batch;
         } catch (HawserException failure) {
             if (!failure.code().isPassing() || scheduler.isClosed() || Thread.currentThread().isInterrupted()) {
                 throw failure;
             }
             trouble = failure.failure();
-            lookout.forget();
+            if (!met) {
+                lookout.forget();
+            }
             // Other shards go first next time.
             done.turnTo((done.turn() + 1) % shards.width(), 0);
             return null;
         }
     }
 
-    private FeedBatch fetch() {
-        FeedBatch batch = Feeds.await(
-                new Pager(shards, done.copy(), Math.min(batchSize, group.limit()), scheduler, this::owns).fill());
+    private @Nullable FeedBatch fetch() {
+        int[] slots = IntStream.range(0, shards.width()).filter(outages.review(done, this::owns)).toArray();
+        if (slots.length == 0) {
+            return null;
+        }
+        FeedBatch batch = outages.await(new Pager(shards, done.copy(), Math.min(batchSize, group.limit()), scheduler,
+                slot -> Arrays.binarySearch(slots, slot) >= 0).fill(), done, slots);
+        if (batch == null) {
+            return fetch();
+        }
         if (batch.events().isEmpty()) {
             advance(done, batch);
             unsaved |= batch.isProgress();
@@ -252,24 +279,28 @@ public final class Worker implements AutoCloseable {
         return batch;
     }
 
-    /** Reads the position, and writes it if this worker has something to change. */
+    /** Reads the position, and writes it if this worker has something to change. A refusal comes before any write. */
     private void meet(Purpose purpose) {
+        // Once, or others' saves could always come between the check and the write.
+        Boolean sound = null;
         while (true) {
             Positions.Held held = Feeds.await(positions.read(group.name()));
             if (purpose == Purpose.LEAVE && !held.roster().has(id)) {
                 return;
+            }
+            // One that leaves reads no more, and need not name its types.
+            if (purpose != Purpose.LEAVE && !held.roster().members().isEmpty()
+                    && !held.roster().isFor(group.scope().types())) {
+                throw refusal(ErrorCode.BAD_REQUEST, "this group's workers read other types; stop them first, or if"
+                        + " they are dead, reset the position to its own cursor");
             }
             Cursor saved = adopt(held);
             long version = held.saved().version();
             Roster next = purpose == Purpose.LEAVE ? roster.without(Set.of(id)) : plan(version + 1, purpose);
             try {
                 if (next != null) {
-                    saved.catchUp(done, this::owns);
-                    Positions.settle(positions.write(group.name(), saved.text(), next, version));
-                    unsaved = false;
-                    savedAt = clock.getAsLong();
-                    founded = next.founded();
-                    adopt(new Positions.Held(new Positions.Saved(saved.text(), version + 1), next));
+                    sound = sound != null ? sound : isSound(saved);
+                    write(saved, sound, next, version);
                 }
                 metAt = clock.getAsLong();
                 return;
@@ -279,40 +310,92 @@ public final class Worker implements AutoCloseable {
         }
     }
 
+    /**
+     * Whether the shards still have the places that this worker has reached, which a restore may have lost. One that joins
+     * has reached none, and shows instead that it can read the feed at all.
+     */
+    private boolean isSound(Cursor saved) {
+        if (!joined) {
+            Feeds.await(Opening.check(shards, saved, scheduler));
+        }
+        return ahead(saved, this::owns).noneMatch(outages::isOut)
+                && Opening.confirms(shards, ahead(saved, this::owns).mapToObj(done::place).toList());
+    }
+
+    /** If its places are in doubt, the worker goes back to the saved ones. It still writes, to fence its earlier tries. */
+    private void write(Cursor saved, boolean sound, Roster next, long version) {
+        saved.catchUp(done, slot -> sound && owns(slot));
+        Positions.settle(positions.write(group.name(), saved.text(), next, version));
+        if (!sound) {
+            goBackTo(saved);
+        }
+        unsaved = false;
+        savedAt = clock.getAsLong();
+        founded = next.founded();
+        adopt(new Positions.Held(new Positions.Saved(saved.text(), version + 1), next));
+    }
+
     /** Returns the saved cursor. */
     private Cursor adopt(Positions.Held held) {
         String text = held.saved().cursor();
         if (text == null && founded != 0) {
             throw refusal(ErrorCode.VERSION_CONFLICT, "the group's position was deleted, so this worker stops");
         }
-        if (!held.roster().members().isEmpty() && !held.roster().has(id) && held.roster().types() != types()) {
-            throw refusal(ErrorCode.BAD_REQUEST, "this group's workers read other types; stop them first, or if they"
-                    + " are dead, reset the position to its own cursor");
-        }
         Cursor saved = parse(text == null && group.fromEnd() ? feeds.end(group.scope()) : text);
-        // A save whose outcome was unknown may have handed shards on.
-        fenced |= unsaved && held.roster().load(id) < roster.load(id);
-        roster = held.roster();
-        if (roster.founded() != founded || roster.has(id) != joined) {
-            if (joined && !roster.has(id)) {
-                id = newId();
-                fenced |= unsaved;
-                batchSize = unsaved ? 1 : batchSize;
-            }
-            founded = roster.founded();
-            joined = roster.has(id);
-            done = saved.copy();
-            unsaved = false;
-            lookout.forget();
+        Roster now = held.roster();
+        if (joined && !now.has(id)) {
+            unsaved = unsaved && !wasSaved(held.saved().version());
+            id = newId();
+            batchSize = unsaved ? 1 : batchSize;
         }
+        // What a spare worker has searched counts only in the group that it was watching.
+        boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
+        // A save whose outcome was unknown may have handed shards on.
+        if (!goesOn || (unsaved && ahead(saved, slot -> owns(slot) && !now.owns(id, slot)).findAny().isPresent())) {
+            goBackTo(saved);
+        }
+        roster = now;
+        founded = now.founded();
+        joined = now.has(id);
         done.catchUp(saved, slot -> true);
+        unsaved = unsaved && ahead(saved, this::owns).findAny().isPresent();
+        lookout.note(now);
         return saved;
+    }
+
+    private void goBackTo(Cursor saved) {
+        fenced |= unsaved;
+        unsaved = false;
+        done = saved.copy();
+        lookout.forget();
+    }
+
+    /**
+     * For a worker that is out of the roster: whether a save whose reply it never got had all that it has handled. The
+     * position as it is now cannot tell, since others may have handled those events again.
+     */
+    private boolean wasSaved(long version) {
+        Positions.Held last = positions.lastWith(group.name(), id, lookout.seenAt(id), version);
+        try {
+            return last != null && !Feeds.await(new Survey(shards, parse(last.saved().cursor()), scheduler)
+                    .findsEventBefore(done, slot -> last.roster().owns(id, slot)));
+        } catch (HawserException behindAndUnreadable) {
+            return false;
+        }
+    }
+
+    /** Those of some slots in which this worker is past the saved cursor. */
+    private IntStream ahead(Cursor saved, IntPredicate slots) {
+        return IntStream.range(0, shards.width()).filter(slots)
+                .filter(slot -> saved.place(slot).isBefore(done.place(slot)));
     }
 
     /** The roster to write as this version, or null if nothing needs writing. */
     private @Nullable Roster plan(long version, Purpose purpose) {
-        Roster next = roster.members().isEmpty() ? Roster.found(version, types(), shards.width()) : roster;
-        Set<Long> stalled = lookout.stalled(roster, id, done, clock.getAsLong());
+        Roster next = roster.members().isEmpty()
+                ? Roster.found(version, group.scope().types(), shards.width())
+                : roster;
+        Set<Long> stalled = lookout.stalled(roster, id, done);
         next = stalled.isEmpty() ? next : next.evict(stalled, id, version);
         if (!next.has(id) && !next.hasRoom()) {
             return null;
@@ -333,10 +416,6 @@ public final class Worker implements AutoCloseable {
 
     private boolean owns(int slot) {
         return roster.owns(id, slot);
-    }
-
-    private int types() {
-        return String.join("\n", new TreeSet<>(group.scope().types())).hashCode();
     }
 
     private Cursor parse(@Nullable String text) {

@@ -12,8 +12,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -31,6 +33,8 @@ final class FakeShards implements Feeds.Sender {
     volatile double flakiness;
     volatile int deadShard = -1;
     volatile boolean revoked;
+    /** These never answer, as a shard without a majority does not until the client's deadline. */
+    final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
     FakeShards(int width) {
         range = new ShardRange(width / 2, width, width + 3);
@@ -40,12 +44,17 @@ final class FakeShards implements Feeds.Sender {
         return new Feeds(this, "key", cluster, ForkJoinPool.commonPool());
     }
 
-    synchronized List<StoredEvent> append(String tenant, String stream, int count) {
+    List<StoredEvent> append(String tenant, String stream, int count) {
+        return append(tenant, stream, count, "");
+    }
+
+    synchronized List<StoredEvent> append(String tenant, String stream, int count, String type) {
         List<List<StoredEvent>> log = log(range.shardOf(stream));
         List<StoredEvent> entry = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             long version = versions.merge(tenant + "/" + stream, 1L, Long::sum);
-            entry.add(new StoredEvent(tenant, stream, version, log.size() + 1, 0, Event.json("e" + version, "", "1")));
+            entry.add(
+                    new StoredEvent(tenant, stream, version, log.size() + 1, 0, Event.json("e" + version, type, "1")));
         }
         log.add(entry);
         wake();
@@ -84,6 +93,9 @@ final class FakeShards implements Feeds.Sender {
     }
 
     private void answer(Request.Feed feed, CompletableFuture<Reply> reply) {
+        if (silent.contains(feed.shard())) {
+            return;
+        }
         if (revoked) {
             reply.complete(Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked"));
             return;

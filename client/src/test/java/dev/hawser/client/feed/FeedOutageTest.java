@@ -6,10 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.OutcomeUnknownException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +56,68 @@ class FeedOutageTest {
     }
 
     @Test
+    void aProofThatFindsABacklogIsTriedAgainAsSoonAsThatIsFetched() {
+        FakeShards shards = new FakeShards(1);
+        IntStream.range(0, 600).forEach(entry -> shards.append("acme", "a", 1));
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            int events = 0;
+            while (follower.currentAt() == null) {
+                events += follower.next(WAIT).events().size();
+            }
+            assertEquals(600, events);
+        }
+    }
+
+    @Test
+    void aFollowerThatIsCatchingUpReadsOnBesideShardsThatGoDown() throws InterruptedException {
+        FakeShards shards = new FakeShards(64);
+        List<Integer> ids = shards.range.shards();
+        ids.stream().map(shards::streamOn)
+                .forEach(stream -> IntStream.range(0, 2).forEach(entry -> shards.append("acme", stream, 500)));
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            while (shards.pagesServed.get() < FeedShards.WINDOW) {
+                Thread.sleep(1);
+            }
+            shards.silent.addAll(ids.subList(0, 32));
+            for (long left = 32 * 1000; left > 0;) {
+                left -= follower.next(WAIT).events().stream()
+                        .filter(event -> !shards.silent.contains(shards.range.shardOf(event.stream()))).count();
+            }
+            assertEquals(ErrorCode.BEHIND, follower.trouble().code());
+        }
+    }
+
+    /** A server reserves memory only for the events that a reader is to get. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPageThatWaitsForAnotherShardKeepsNoEventThatItWillNotGive(boolean counts) throws InterruptedException {
+        CompletableFuture<WeakReference<StoredEvent>> fetched = new CompletableFuture<>();
+        CompletableFuture<Reply> slow = new CompletableFuture<>();
+        Feeds feeds = over(request -> {
+            if (!(request instanceof Request.Feed feed)) {
+                return CompletableFuture.completedFuture(new Reply.Located(new ShardRange(0, 2, 2)));
+            }
+            if (feed.shard() == 1) {
+                return slow;
+            }
+            StoredEvent event = new StoredEvent("acme", "s", 1, 1, 0, Event.json("e", "Viewed", "1"));
+            fetched.complete(new WeakReference<>(event));
+            return CompletableFuture.completedFuture(new Reply.FeedPage(List.of(event), 1, false));
+        });
+        CompletableFuture<Long> found = CompletableFuture.supplyAsync(
+                () -> counts
+                        ? feeds.lag(ACME, null).events()
+                        : feeds.page(ACME.withTypes("Paid"), null, 10).events().size(),
+                task -> new Thread(task).start());
+        while (fetched.join().get() != null) {
+            System.gc();
+            Thread.sleep(20);
+        }
+        slow.complete(new Reply.FeedPage(List.of(), 0, false));
+        assertEquals(counts ? 1 : 0, found.join());
+    }
+
+    @Test
     void silenceIsTroubleBeforeAnyRequestFails() {
         FakeShards shards = new FakeShards(1);
         AtomicBoolean down = new AtomicBoolean();
@@ -70,7 +139,8 @@ class FeedOutageTest {
     @Test
     void eventsFromAReplicaThatLagsAreNoProof() {
         Progress progress = new Progress(0);
-        Reply.FeedPage events = new Reply.FeedPage(new FakeShards(1).append("acme", "a", 1), 1, false);
+        Slice events = Slice.of(Cursor.Place.after(0, Anchor.START),
+                new Reply.FeedPage(new FakeShards(1).append("acme", "a", 1), 1, false), ACME);
         assertEquals(0, progress.ask(Progress.POLL_MILLIS));
         progress.answered(events, true);
         Instant proven = progress.currentAt();

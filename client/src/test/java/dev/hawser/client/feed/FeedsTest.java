@@ -85,6 +85,22 @@ class FeedsTest {
     }
 
     @Test
+    void aReaderIsShortOfAnEndOnlyByEventsBeforeIt() {
+        FakeShards shards = new FakeShards(3);
+        Feeds feeds = shards.feeds("c");
+        FeedScope all = FeedScope.ofTenant("acme");
+        FeedScope paid = all.withTypes("Paid");
+        shards.append("acme", "s", 2, "Paid");
+        shards.append("acme", "s", 1, "Viewed");
+        String end = feeds.page(all, null, 10).cursor();
+        shards.append("acme", "s", 1, "Paid");
+        FeedBatch page = feeds.page(paid, null, 10);
+        assertTrue(feeds.isShortOf(paid, page.cursorAfter(0), end));
+        assertFalse(feeds.isShortOf(paid, page.cursorAfter(1), end));
+        assertTrue(feeds.isShortOf(all, page.cursorAfter(1), end));
+    }
+
+    @Test
     void aNodeThatCannotDeleteAPositionIsNamedAsTheCause() {
         StoredEvent saved = new StoredEvent("t", "p", 1, 1, 0, Event.binary("e", "", new byte[]{'A'}));
         Feeds feeds = new Feeds(request -> CompletableFuture.completedFuture(request instanceof Request.Read

@@ -6,39 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Event;
-import dev.hawser.api.Reply;
-import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-/** Groups over in-memory shards, by a clock that the test moves. */
-@Timeout(60)
-class WorkerTest {
-    private static final Group GROUP = Group.of("acme", "mailer");
-    private static final int WIDTH = 6;
-
-    private final FakeShards shards = new FakeShards(WIDTH);
-    private final List<Event> saves = new ArrayList<>();
-    /** Saves whose outcome was unknown, and which may yet be written. */
-    private final List<Request.Append> late = new ArrayList<>();
-    private final Feeds feeds = new Feeds(this::send, "key", "cluster", ForkJoinPool.commonPool());
-    private final Set<StoredEvent> appended = new HashSet<>();
-    private final List<StoredEvent> handled = new ArrayList<>();
-    private long now = 1_000_000;
-    private boolean losesSaves;
-
+class WorkerTest extends GroupFixture {
     @Test
     void workersDivideTheShardsAndRepeatNothing() {
         List<Worker> workers = new ArrayList<>();
@@ -180,44 +158,70 @@ class WorkerTest {
         assertEquals(appended, Set.copyOf(handled));
     }
 
-    private Worker join() {
-        return feeds.worker(GROUP, () -> now).start();
-    }
-
-    private void appendEverywhere() {
-        shards.range.shards().forEach(shard -> appended.addAll(shards.append("acme", shards.streamOn(shard), 3)));
-    }
-
-    private void run(int seconds, List<Worker> workers) {
-        for (int tick = 0; tick < 4 * seconds; tick++) {
-            now += 250;
-            workers.forEach(worker -> handled.addAll(worker.next(Duration.ZERO).events()));
+    @Test
+    void typesThatOnlyHashAlikeAreOtherTypes() {
+        for (List<FeedScope> pair : List.of(List.of(GROUP.scope(), GROUP.scope().withTypes("")),
+                List.of(GROUP.scope().withTypes("Aa"), GROUP.scope().withTypes("BB")))) {
+            Worker first = feeds.join(GROUP.withScope(pair.get(0)));
+            assertEquals(ErrorCode.BAD_REQUEST,
+                    assertThrows(HawserException.class, () -> feeds.join(GROUP.withScope(pair.get(1)))).code());
+            first.close();
         }
     }
 
-    private CompletableFuture<Reply> send(Request request) {
-        if (request instanceof Request.Append append) {
-            if (losesSaves) {
-                late.add(append);
-            }
-            return CompletableFuture
-                    .completedFuture(losesSaves ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "lost") : write(append));
-        }
-        if (request instanceof Request.Read read) {
-            return CompletableFuture.completedFuture(new Reply.Page(saves.isEmpty()
-                    ? List.of()
-                    : List.of(new StoredEvent("acme", read.stream(), saves.size(), 0, 0, saves.get(saves.size() - 1))),
-                    0, saves.size(), "", 1));
-        }
-        return shards.send(request);
+    @Test
+    void aWorkerThatMayNotReadTheFeedWritesNothing() {
+        shards.revoked = true;
+        assertEquals(ErrorCode.UNAUTHENTICATED, assertThrows(HawserException.class, this::join).code());
+        assertEquals(List.of(), saves);
     }
 
-    private Reply write(Request.Append append) {
-        if (append.expectedVersion() != saves.size()) {
-            return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "another version", 0, saves.size());
+    @Test
+    void batchesGrowAgainForAHandlerWhoseCostIsFixed() {
+        for (int millis : List.of(450, 1200)) {
+            Worker worker = join();
+            shards.append("acme", "s", 1);
+            assertEquals(1, worker.next(Duration.ZERO).events().size());
+            shards.append("acme", "s", 300);
+            int batches = 0;
+            do {
+                now += millis;
+                batches++;
+            } while (!worker.next(Duration.ZERO).events().isEmpty());
+            assertTrue(batches < 30, batches + " batches");
+            worker.close();
         }
-        saves.add(append.events().get(0));
-        shards.append("acme", append.stream(), 1);
-        return new Reply.Appended(saves.size(), "", 1);
+    }
+
+    @Test
+    void aSavesIdIsAboveEveryRandomUuid() {
+        join();
+        assertTrue(saves.get(0).id().length() > UUID.randomUUID().toString().length());
+    }
+
+    @Test
+    void aDeadWorkersShardsAreTakenOverAndReadBesideOnesThatAreDown() {
+        Worker dead = join();
+        Worker live = join();
+        run(2, List.of(dead, live));
+        shards.silent.addAll(List.of(dead.shards().get(0), live.shards().get(0)));
+        appended.addAll(shards.append("acme", shards.streamOn(dead.shards().get(1)), 1));
+        while (!handled.containsAll(appended)) {
+            // It waits for the silent shards a while longer if it finds nothing.
+            shards.append("acme", shards.streamOn(live.shards().stream().filter(shard -> !shards.silent.contains(shard))
+                    .findFirst().orElseThrow()), 1);
+            now += 1000;
+            handled.addAll(live.next(Duration.ZERO).events());
+        }
+        assertEquals(WIDTH, live.shards().size());
+        assertEquals(ErrorCode.UNAVAILABLE, live.trouble().code());
+    }
+
+    @Test
+    void aShardThatIsOnlySlowIsWaitedFor() {
+        Worker worker = join();
+        appendEverywhere();
+        delayMillis = 1100;
+        assertFalse(worker.next(Duration.ZERO).events().isEmpty());
     }
 }

@@ -206,7 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         body = EMPTY;
         bodySize = 0;
         Payer payer = reservation.payer();
-        var _ = api.serve(request, whole, context.executor(), reservation)
+        var _ = api.serve(request, whole, context.channel(), reservation)
                 .thenAccept(response -> respondWhenDue(payer, request, response.withoutBody(), join(response.body())));
     }
 

@@ -94,11 +94,15 @@ public final class EventJson {
 
     /** Calls {@code write} with the place of each event. That takes longer than fetching them, so cores share it. */
     public static List<ByteBuffer> pieces(List<StoredEvent> events, Each write) {
+        return pieces(events, PIECE_BYTES, write);
+    }
+
+    static List<ByteBuffer> pieces(List<StoredEvent> events, int pieceBytes, Each write) {
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
             int bytes = 0;
-            while (to < events.size() && bytes < PIECE_BYTES) {
+            while (to < events.size() && bytes < pieceBytes) {
                 bytes += FIELD_BYTES + events.get(to++).event().size();
             }
             pieces.add(new Piece(from, to, bytes));

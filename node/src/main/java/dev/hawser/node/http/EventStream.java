@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
@@ -11,11 +12,13 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +27,27 @@ final class EventStream implements Response.Chunks {
     static final String TYPE = "text/event-stream";
     static final String LAST_ID = "last-event-id";
 
+    /** So much is sent on the strength of one check of the key, unless one message is larger. */
+    private static final int PIECE_BYTES = 48 << 10;
+
     private final Follower follower;
     private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
+    private final Supplier<CompletableFuture<Reply>> keyCheck;
     private final Duration heartbeat;
     private final Executor encoder;
+    /** What is left of the last batch, in pieces that each end with a message. */
+    private final ArrayDeque<List<ByteBuffer>> unsent = new ArrayDeque<>();
     private boolean ended;
 
-    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor encoder) {
+    /** @param keyCheck is refused once the reader's key can no longer be honoured */
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, Supplier<CompletableFuture<Reply>> keyCheck,
+            Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
+        this.keyCheck = keyCheck;
         this.heartbeat = heartbeat;
         this.encoder = encoder;
     }
@@ -80,11 +92,10 @@ final class EventStream implements Response.Chunks {
 
     @Override
     public CompletableFuture<List<ByteBuffer>> next() {
-        lease.sent();
         if (ended) {
             return CompletableFuture.completedFuture(List.of());
         }
-        return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, encoder).exceptionally(error -> {
+        return (unsent.isEmpty() ? nextBatch() : nextPiece()).exceptionally(error -> {
             ended = true;
             Response refusal = Problem.from(error, false).response();
             return isPassing(refusal) ? comment(refusal) : message("event: problem", refusal.body());
@@ -96,23 +107,37 @@ final class EventStream implements Response.Chunks {
         follower.close();
     }
 
-    private List<ByteBuffer> messages(FeedBatch batch) {
-        lease.handedOver();
-        List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
-        if (batch.events().isEmpty()) {
-            return remark.isEmpty() ? text(": idle\n\n") : remark;
-        }
-        // The other shards' events must not hide one that has stopped.
-        return remark.isEmpty() ? events(batch) : Stream.concat(remark.stream(), events(batch).stream()).toList();
+    private CompletableFuture<List<ByteBuffer>> nextBatch() {
+        lease.sent();
+        return follower.nextAsync(heartbeat).thenComposeAsync(batch -> {
+            lease.handedOver(batch.events());
+            List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
+            if (batch.events().isEmpty()) {
+                return CompletableFuture.completedFuture(remark.isEmpty() ? text(": idle\n\n") : remark);
+            }
+            unsent.addAll(pieces(batch));
+            // The other shards' events must not hide one that has stopped.
+            return remark.isEmpty() ? nextPiece() : CompletableFuture.completedFuture(remark);
+        }, encoder);
     }
 
-    private List<ByteBuffer> events(FeedBatch batch) {
+    /** Events are fetched ahead of a slow reader, so the key that they were fetched with may have been revoked since. */
+    private CompletableFuture<List<ByteBuffer>> nextPiece() {
+        return keyCheck.get().thenApply(reply -> {
+            Problem.expect(Reply.class, reply);
+            return unsent.remove();
+        });
+    }
+
+    private List<List<ByteBuffer>> pieces(FeedBatch batch) {
         List<StoredEvent> events = batch.events();
         if (inPages) {
-            return message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES));
+            return List.of(message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES)));
         }
-        return EventJson.pieces(events, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
-                .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"));
+        return EventJson
+                .pieces(events, PIECE_BYTES, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
+                        .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
+                .stream().map(List::of).toList();
     }
 
     private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {

@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.Request;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
@@ -46,7 +47,7 @@ final class FeedEndpoints {
         call.target().allow("cursor", "limit", "accept_loss", "start", "type");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
-        FeedLease lease = new FeedLease(sender, call.reservation(), scope);
+        FeedLease lease = new FeedLease(sender, call.reservation());
         Executor bulk = backend.bulk(call.reservation().payer());
         // A new one looks up the feed's shards, and so checks the key, before it takes any page that was read ahead.
         Feeds feeds = new Feeds(lease, key, backend.cluster(), bulk);
@@ -58,9 +59,11 @@ final class FeedEndpoints {
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
         String lastSeen = call.headers().get(EventStream.LAST_ID, "");
         call.reserve(Resource.STREAMS, 1);
+        Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
         String known = lastSeen.isEmpty() ? cursor : lastSeen;
         return from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
-                follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk)
+                follower -> new EventStream(follower, lease, scope, () -> backend.send(keyCheck), limits.heartbeat(),
+                        bulk)
                         .response(known == null ? start : null)));
     }
 

@@ -2,12 +2,14 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.client.feed.FeedScope;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a feed reader's reservation as large as the events that have been fetched for it and not yet sent. A page that
@@ -18,28 +20,38 @@ final class FeedLease implements Feeds.Sender {
 
     private final Feeds.Sender sender;
     private final Reservation reservation;
-    private final FeedScope scope;
     private long fetched;
     private long sending;
 
-    FeedLease(Feeds.Sender sender, Reservation reservation, FeedScope scope) {
-        this.scope = scope;
+    FeedLease(Feeds.Sender sender, Reservation reservation) {
         this.sender = sender;
         this.reservation = reservation;
     }
 
     @Override
     public CompletableFuture<Reply> send(Request request) {
-        return sender.send(request instanceof Request.Feed feed ? affordable(feed) : request)
-                .thenApply(reply -> reply instanceof Reply.FeedPage page && !admit(page)
-                        ? reservation.refusal(Resource.BYTES)
-                        : reply);
+        return sender.send(request instanceof Request.Feed feed ? affordable(feed) : request);
     }
 
-    /** All that was fetched is now on its way to the reader. */
-    synchronized void handedOver() {
-        sending += fetched;
-        fetched = 0;
+    @Override
+    public Reply.@Nullable Failure hold(List<StoredEvent> events) {
+        long bytes = bytes(events);
+        synchronized (this) {
+            if (bytes > 0 && !reservation.resize(Resource.BYTES, fetched + sending + bytes)) {
+                return reservation.refusal(Resource.BYTES);
+            }
+            fetched += bytes;
+            return null;
+        }
+    }
+
+    /** These events, of those that are held, are now on their way to the reader. */
+    void handedOver(List<StoredEvent> events) {
+        long bytes = bytes(events);
+        synchronized (this) {
+            sending += bytes;
+            fetched -= bytes;
+        }
     }
 
     /** The reader has taken what was handed over. */
@@ -54,13 +66,7 @@ final class FeedLease implements Feeds.Sender {
         return plenty || feed.limit() <= SHORT_PAGE_EVENTS ? feed : feed.withLimit(SHORT_PAGE_EVENTS);
     }
 
-    private boolean admit(Reply.FeedPage page) {
-        long bytes = HttpLimits.COPIES * Footprint.of(page.events().stream().filter(scope::carries).toList());
-        synchronized (this) {
-            // Events that the feed does not carry are not kept.
-            boolean fits = bytes == 0 || reservation.resize(Resource.BYTES, fetched + sending + bytes);
-            fetched += fits ? bytes : 0;
-            return fits;
-        }
+    private static long bytes(List<StoredEvent> events) {
+        return HttpLimits.COPIES * Footprint.of(events);
     }
 }

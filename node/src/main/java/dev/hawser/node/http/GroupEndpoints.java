@@ -1,6 +1,9 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
@@ -12,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,34 @@ import org.jspecify.annotations.Nullable;
 final class GroupEndpoints {
     private static final int WAIT_SECONDS = 5;
     private static final int LONGEST_WAIT_SECONDS = 30;
+
+    /** The requests of one call. They end when its caller has gone, or a wait could rejoin for a worker that has since left. */
+    private static final class Step implements Feeds.Sender {
+        private static final Reply GONE = Reply.Failure.of(ErrorCode.BAD_REQUEST, "the caller has gone");
+
+        private final Feeds.Sender sender;
+        private final BooleanSupplier isAwaited;
+        volatile boolean mayHaveSaved;
+
+        Step(Feeds.Sender sender, BooleanSupplier isAwaited) {
+            this.sender = sender;
+            this.isAwaited = isAwaited;
+        }
+
+        @Override
+        public CompletableFuture<Reply> send(Request request) {
+            if (!isAwaited.getAsBoolean()) {
+                return CompletableFuture.completedFuture(GONE);
+            }
+            return sender.send(request).thenApply(reply -> {
+                if (request instanceof Request.Append
+                        && (!(reply instanceof Reply.Failure failure) || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+                    mayHaveSaved = true;
+                }
+                return reply;
+            });
+        }
+    }
 
     private final Backend backend;
     private final Feeds.Sender sender;
@@ -35,8 +67,9 @@ final class GroupEndpoints {
             boolean kept = worker.save();
             FeedBatch batch = worker.next(wait);
             Reply.Failure trouble = worker.trouble();
+            String ticket = worker.ticket();
             return Response.page(EventJson.page(batch.events(), true, EventJson.Breaks.KEPT, json -> {
-                json.writeStringField("ticket", worker.ticket());
+                json.writeStringField("ticket", ticket);
                 json.writeBooleanField("fenced", !kept);
                 int[] shards = worker.shards().stream().mapToInt(shard -> shard).toArray();
                 json.writeFieldName("shards");
@@ -58,9 +91,19 @@ final class GroupEndpoints {
         Group group = group(call);
         String ticket = ticket(call);
         call.reserve(Resource.STREAMS, 1);
-        Feeds feeds = new Feeds(new FeedLease(sender, call.reservation(), group.scope()), key, backend.cluster(),
+        Step step = new Step(sender, call.isAwaited());
+        Feeds feeds = new Feeds(new FeedLease(step, call.reservation()), key, backend.cluster(),
                 backend.bulk(call.reservation().payer()));
-        return PositionEndpoints.blocking(() -> work.apply(feeds.resume(group, ticket)));
+        return PositionEndpoints.blocking(() -> {
+            try {
+                return work.apply(feeds.resume(group, ticket));
+            } catch (HawserException refusal) {
+                throw step.mayHaveSaved
+                        ? Problem.of(ErrorCode.OUTCOME_UNKNOWN,
+                                "the ticket may have been saved; send it again. Cause: " + refusal.failure().message())
+                        : refusal;
+            }
+        });
     }
 
     private static Group group(HttpCall call) {

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,12 +87,13 @@ final class HttpApi {
     }
 
     /** Never fails: every error becomes a problem response. */
-    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Executor loop, Reservation reservation) {
+    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Channel channel, Reservation reservation) {
         CompletableFuture<Response> response;
         try {
             Target target = Target.parse(request.uri());
             response = endpoints.find(request.method().name(), target.path())
-                    .serve(new HttpCall(target, request.headers(), body, loop, reservation));
+                    .serve(new HttpCall(target, request.headers(), body, channel.eventLoop(), channel::isOpen,
+                            reservation));
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }

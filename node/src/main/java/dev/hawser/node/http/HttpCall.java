@@ -14,15 +14,18 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One whole HTTP request.
  *
  * @param loop the connection's thread. Replies are encoded there, never on the engine's.
+ * @param isAwaited whether the caller's connection is still open. Any thread may ask.
  * @param reservation lasts until the reply has left
  */
-record HttpCall(Target target, HttpHeaders headers, byte[] body, Executor loop, Reservation reservation) {
+record HttpCall(Target target, HttpHeaders headers, byte[] body, Executor loop, BooleanSupplier isAwaited,
+        Reservation reservation) {
     /** Only these, because some programs put a character set in that header. */
     private static final Set<String> COMPRESSIONS = Set.of("gzip", "x-gzip", "deflate", "br", "zstd", "compress");
 

@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
@@ -27,14 +28,14 @@ public final class PositionEndpoints {
     CompletableFuture<Response> list(HttpCall call) {
         call.target().allow("after", "limit");
         call.reserve(Resource.BULK_READS, 1);
-        // The events that are counted are not kept.
-        Positions positions = new Feeds(backend::send, call.key(), backend.cluster(),
+        // The events that are counted are let go as they arrive, but names and cursors are kept.
+        Feeds.Sender sender = request -> backend.send(request)
+                .thenApply(reply -> reply instanceof Reply.FeedPage ? reply : call.keep(reply));
+        Positions positions = new Feeds(sender, call.key(), backend.cluster(),
                 backend.bulk(call.reservation().payer())).positions(call.tenant());
         return blocking(() -> {
             Positions.Page page = positions.list(call.target().text("after"), call.target().limit());
-            byte[] body = listing(page);
-            call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * body.length);
-            return Response.json(200, body);
+            return Response.json(200, listing(page));
         });
     }
 

@@ -8,7 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.client.feed.FeedScope;
+import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
@@ -30,7 +30,7 @@ class FeedLeaseTest {
         FeedLease stalled = lease();
         FeedLease other = lease();
         assertTrue(fetch(stalled, MIB));
-        stalled.handedOver();
+        stalled.handedOver(events(MIB));
         assertTrue(fetch(stalled, MIB));
         assertFalse(fetch(stalled, MIB));
         assertFalse(fetch(other, MIB));
@@ -44,12 +44,22 @@ class FeedLeaseTest {
     }
 
     @Test
+    void whatIsFetchedBehindABatchIsStillHeldOnceThatIsSent() {
+        FeedLease lease = lease();
+        assertTrue(fetch(lease, 2048));
+        assertTrue(fetch(lease, MIB));
+        lease.handedOver(events(2048));
+        lease.sent();
+        assertEquals(HttpLimits.COPIES * Footprint.of(events(MIB)), pools.get(Resource.BYTES).used());
+    }
+
+    @Test
     void pagesAreShortWhileMemoryIsShort() {
         List<Integer> limits = new ArrayList<>();
         FeedLease lease = new FeedLease(request -> {
             limits.add(((Request.Feed) request).limit());
             return CompletableFuture.completedFuture(new Reply.FeedPage(List.of(), 0, false));
-        }, reserve(), FeedScope.ofAllTenants());
+        }, reserve());
         Request request = new Request.Feed("key", "t", null, 0, 0, 500, 0);
         lease.send(request).join();
         assertTrue(fetch(lease(), MIB));
@@ -58,12 +68,8 @@ class FeedLeaseTest {
         assertEquals(List.of(500, 8), limits);
     }
 
-    /** Its sender answers with one event, as long as the request's {@code after}. */
     private FeedLease lease() {
-        return new FeedLease(request -> CompletableFuture.completedFuture(new Reply.FeedPage(List.of(
-                new StoredEvent("t", "s", 1, 1, 0,
-                        Event.binary("id", "", new byte[(int) ((Request.Feed) request).after()]))),
-                1, false)), reserve(), FeedScope.ofAllTenants());
+        return new FeedLease(_ -> new CompletableFuture<>(), reserve());
     }
 
     private Reservation reserve() {
@@ -72,6 +78,10 @@ class FeedLeaseTest {
     }
 
     private static boolean fetch(FeedLease lease, int bytes) {
-        return lease.send(new Request.Feed("key", "t", null, 0, bytes, 1, 0)).join() instanceof Reply.FeedPage;
+        return lease.hold(events(bytes)) == null;
+    }
+
+    private static List<StoredEvent> events(int bytes) {
+        return List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("id", "", new byte[bytes])));
     }
 }

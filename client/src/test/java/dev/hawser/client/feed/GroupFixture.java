@@ -1,0 +1,79 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+
+/** Groups over in-memory shards, by a clock that the test moves. */
+@Timeout(60)
+abstract class GroupFixture {
+    static final Group GROUP = Group.of("acme", "mailer");
+    static final int WIDTH = 6;
+
+    final FakeShards shards = new FakeShards(WIDTH);
+    final List<Event> saves = new ArrayList<>();
+    /** Saves whose outcome was unknown, and which may yet be written. */
+    final List<Request.Append> late = new ArrayList<>();
+    final Feeds feeds = new Feeds(this::send, "key", "cluster", ForkJoinPool.commonPool());
+    final Set<StoredEvent> appended = new HashSet<>();
+    final List<StoredEvent> handled = new ArrayList<>();
+    long now = 1_000_000;
+    boolean losesSaves;
+    volatile int delayMillis;
+
+    Worker join() {
+        return feeds.worker(GROUP, () -> now).start();
+    }
+
+    void appendEverywhere() {
+        shards.range.shards().forEach(shard -> appended.addAll(shards.append("acme", shards.streamOn(shard), 3)));
+    }
+
+    void run(int seconds, List<Worker> workers) {
+        for (int tick = 0; tick < 4 * seconds; tick++) {
+            now += 250;
+            workers.forEach(worker -> handled.addAll(worker.next(Duration.ZERO).events()));
+        }
+    }
+
+    CompletableFuture<Reply> send(Request request) {
+        if (request instanceof Request.Append append) {
+            if (losesSaves) {
+                late.add(append);
+            }
+            return CompletableFuture
+                    .completedFuture(losesSaves ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "lost") : write(append));
+        }
+        if (request instanceof Request.Read read) {
+            int version = read.from() == 0 ? saves.size() : (int) read.from();
+            return CompletableFuture.completedFuture(new Reply.Page(saves.isEmpty()
+                    ? List.of()
+                    : List.of(new StoredEvent("acme", read.stream(), version, 0, 0, saves.get(version - 1))),
+                    0, saves.size(), "", 1));
+        }
+        return delayMillis == 0
+                ? shards.send(request)
+                : shards.send(request).thenApplyAsync(reply -> reply,
+                        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS));
+    }
+
+    Reply write(Request.Append append) {
+        if (append.expectedVersion() != saves.size()) {
+            return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "another version", 0, saves.size());
+        }
+        saves.add(append.events().get(0));
+        shards.append("acme", append.stream(), 1);
+        return new Reply.Appended(saves.size(), "", 1);
+    }
+}

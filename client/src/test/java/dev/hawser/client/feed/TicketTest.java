@@ -1,0 +1,165 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers that are made anew from a ticket for each step, as over HTTP. */
+class TicketTest extends GroupFixture {
+    private static final Group TYPED = GROUP.withScope(GROUP.scope().withTypes("", "Paid"));
+
+    private record Step(String ticket, List<StoredEvent> events, boolean fenced, List<Integer> shards) {}
+
+    @Test
+    void aTicketIsRefusedWithOtherTypesButLeavesWithoutThem() {
+        List<Step> two = twoWorkers(TYPED);
+        int written = saves.size();
+        assertEquals(ErrorCode.BAD_REQUEST, refusal(GROUP.withScope(GROUP.scope().withTypes("Paid")), two.get(0)));
+        assertEquals(written, saves.size());
+        feeds.worker(GROUP, () -> now).resume(two.get(0).ticket).close();
+        assertEquals(WIDTH, step(TYPED, two.get(1)).shards.size());
+    }
+
+    @Test
+    void aRosterThatAnEarlierReleaseWroteIsJoined() {
+        Roster old = new Roster(1, "\nPaid".hashCode(), 0, List.of(), Collections.nCopies(WIDTH, Roster.NOBODY))
+                .with(new Roster.Member(1, 1, 4000));
+        feeds.positions("acme").write("mailer", feeds.beginning(GROUP.scope()), old, 0).join();
+        step(TYPED, null);
+        assertEquals(2, saves.size());
+        assertEquals(ErrorCode.BAD_REQUEST, refusal(GROUP, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aResentTicketIsFencedOnlyIfItWasNeverSaved(boolean arrived) {
+        appended.addAll(shards.append("acme", "s", 1));
+        Step first = step(GROUP, null);
+        assertEquals(1, first.events.size());
+        if (arrived) {
+            step(GROUP, first);
+        }
+        Worker other = join();
+        for (int second = 0; second < 12; second++) {
+            appendEverywhere();
+            run(1, List.of(other));
+        }
+        assertTrue(other.save());
+        assertEquals(!arrived, handled.containsAll(first.events));
+        assertEquals(!arrived, step(GROUP, first).fenced);
+    }
+
+    @Test
+    void aTicketWhosePlaceIsLostWritesNothingAndGoesOnOnceTheLossIsAccepted() {
+        Step joined = step(GROUP, null);
+        int shard = loseableShard();
+        shards.append("acme", shards.streamOn(shard), 1);
+        Step holding = step(GROUP, joined);
+        assertEquals(1, holding.events.size());
+        shards.restore(shard, 0);
+        List<StoredEvent> later = shards.append("acme", shards.streamOn(shard), 1);
+
+        int written = saves.size();
+        assertEquals(ErrorCode.BAD_TOKEN, refusal(GROUP, holding));
+        assertEquals(written, saves.size());
+        feeds.positions("acme").acceptLoss("mailer");
+        Step resumed = step(GROUP, holding);
+        assertTrue(resumed.fenced);
+        assertEquals(later, resumed.events);
+    }
+
+    @Test
+    void aSpareWorkerIsToldThatItsPlaceIsLost() {
+        Group narrow = GROUP.withScope(FeedScope.ofStream("acme", shards.streamOn(loseableShard())));
+        Step busy = step(narrow, null);
+        shards.append("acme", narrow.scope().stream(), 1);
+        step(narrow, step(narrow, busy));
+        Step spare = step(narrow, null);
+        saves.subList(1, saves.size()).clear();
+        shards.restore(loseableShard(), 0);
+        Step told = step(narrow, spare);
+        now += 2000;
+        assertEquals(ErrorCode.BAD_TOKEN, refusal(narrow, told));
+    }
+
+    @Test
+    void aSpareWorkersTicketOfAnotherGroupSkipsNothing() {
+        Group narrow = GROUP.withScope(FeedScope.ofStream("acme", "s"));
+        List<StoredEvent> events = shards.append("acme", "s", 1);
+        step(narrow, step(narrow, null));
+        Step spare = step(narrow, null);
+        // The other group began at the same version, and its worker died before it saved.
+        saves.clear();
+        step(narrow, null);
+        for (int second = 0; second < 10 && spare.events.isEmpty(); second++) {
+            now += 1000;
+            spare = step(narrow, spare);
+        }
+        assertEquals(events, spare.events);
+    }
+
+    @Test
+    void aBatchOfAShardThatNoLongerAnswersIsNotSavedAndComesAgain() {
+        Step joined = step(GROUP, null);
+        List<StoredEvent> events = shards.append("acme", shards.streamOn(loseableShard()), 1);
+        Step holding = step(GROUP, joined);
+        shards.deadShard = loseableShard();
+        Step told = step(GROUP, holding);
+        assertTrue(told.fenced);
+        shards.deadShard = -1;
+        assertEquals(events, step(GROUP, told).events);
+    }
+
+    @Test
+    void aBusyWorkersLookGoesOnFromStepToStep() {
+        Group paid = GROUP.withScope(GROUP.scope().withTypes("Paid"));
+        List<Step> two = twoWorkers(paid);
+        String stream = shards.streamOn(two.get(0).shards.get(0));
+        IntStream.range(0, 12_000).forEach(entry -> shards.append("acme", stream, 1));
+        shards.append("acme", stream, 1, "Paid");
+        // The search then takes longer than any one step waits for it.
+        delayMillis = 100;
+        Step live = two.get(1);
+        for (int steps = 0; steps < 15 && live.shards.size() < WIDTH; steps++) {
+            now += 2000;
+            live = step(paid, live);
+        }
+        assertEquals(WIDTH, live.shards.size());
+    }
+
+    /** One that does not hold the position. */
+    private int loseableShard() {
+        return shards.range.shards().stream()
+                .filter(shard -> shard != shards.range.shardOf(Limits.POSITION_PREFIX + "mailer")).findFirst()
+                .orElseThrow();
+    }
+
+    private List<Step> twoWorkers(Group group) {
+        Step first = step(group, null);
+        Step second = step(group, null);
+        return List.of(step(group, first), step(group, second));
+    }
+
+    private ErrorCode refusal(Group group, Step last) {
+        return assertThrows(HawserException.class, () -> step(group, last)).code();
+    }
+
+    private Step step(Group group, Step last) {
+        Worker worker = feeds.worker(group, () -> now);
+        boolean kept = (last == null ? worker : worker.resume(last.ticket)).save();
+        List<StoredEvent> events = worker.next(Duration.ZERO).events();
+        return new Step(worker.ticket(), events, !kept, worker.shards());
+    }
+}

@@ -1,0 +1,156 @@
+package dev.hawser.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.node.Await;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Pools;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Event streams and workers' steps while things change under them, over one shard in memory. */
+@Timeout(60)
+class LongCallsTest implements Backend {
+    private static final String GROUP = "/v1/tenants/t/groups/g/";
+
+    private final Pools pools = new Pools(_ -> 1L << 30);
+    private final GroupEndpoints groups = new GroupEndpoints(this, new ReadAhead(0));
+    private final List<Event> saves = new ArrayList<>();
+    private volatile int events;
+    private final AtomicInteger feedRequests = new AtomicInteger();
+    private volatile boolean revoked;
+    private volatile boolean revokedByASave;
+
+    @Test
+    void aStreamSendsNothingThatWasFetchedAheadOnceItsKeyIsRevoked() {
+        events = 200;
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofTenant("t")).serve(call("/v1/tenants/t/feed", "", new AtomicBoolean(true))).join()
+                .rest();
+        String first = text(stream.next().join());
+        assertTrue(first.contains("\"version\":1,") && first.endsWith("}\n\n") && first.length() < 64 << 10);
+        revoked = true;
+        assertTrue(text(stream.next().join()).startsWith("event: problem"));
+        assertEquals(List.of(), stream.next().join());
+        stream.close();
+    }
+
+    @Test
+    void aStepThatHasSavedEndsInSuccessOrAnUnknownOutcome() {
+        revokedByASave = true;
+        assertEquals(504, refusal(groups.next(call(GROUP + "next?wait=0", "", new AtomicBoolean(true)))));
+        assertEquals(401, refusal(groups.next(call(GROUP + "next?wait=0", "", new AtomicBoolean(true)))));
+        assertEquals(1, saves.size());
+    }
+
+    @Test
+    void aWaitThatItsCallerHasGivenUpDoesNotUndoTheirLeaving() throws Exception {
+        AtomicBoolean awaited = new AtomicBoolean(true);
+        String ticket = "{\"ticket\":" + HttpCluster.JSON
+                .readTree(text(groups.next(call(GROUP + "next?wait=0", "", awaited)).join().body())).get("ticket")
+                + "}";
+        int before = feedRequests.get();
+        CompletableFuture<Response> waiting = groups.next(call(GROUP + "next?wait=3", ticket, awaited));
+        Await.until("it waits", () -> feedRequests.get() > before);
+        awaited.set(false);
+        groups.leave(call(GROUP + "leave", ticket, new AtomicBoolean(true))).join();
+        waiting.handle((_, _) -> true).join();
+        assertEquals(2, saves.size(), "a join and a leave");
+    }
+
+    private HttpCall call(String target, String body, AtomicBoolean awaited) {
+        return new HttpCall(Target.parse(target),
+                new DefaultHttpHeaders().set("Authorization", "Bearer key").set("Accept", EventStream.TYPE),
+                body.getBytes(UTF_8), Runnable::run, awaited::get, pools.open(Payer.tenant("t")));
+    }
+
+    private static int refusal(CompletableFuture<Response> response) {
+        return Problem.from(assertThrows(CompletionException.class, response::join), true).response().status();
+    }
+
+    private static String text(List<ByteBuffer> pieces) {
+        return pieces.stream().map(UTF_8::decode).collect(Collectors.joining());
+    }
+
+    @Override
+    public synchronized CompletableFuture<Reply> send(Request request) {
+        return request instanceof Request.Feed feed && feed.after() >= events && feed.waitMillis() > 1
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(
+                        revoked ? Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked") : answer(request));
+    }
+
+    private Reply answer(Request request) {
+        return switch (request) {
+            case Request.Append save when save.expectedVersion() == saves.size() -> {
+                saves.addAll(save.events());
+                revoked = revokedByASave;
+                yield new Reply.Appended(saves.size(), "", 1);
+            }
+            case Request.Append _ -> new Reply.Failure(ErrorCode.VERSION_CONFLICT, "late", 0, saves.size());
+            case Request.Read _ -> new Reply.Page(
+                    saves.isEmpty()
+                            ? List.of()
+                            : List.of(new StoredEvent("t", "p", saves.size(), 0, 0, saves.getLast())),
+                    0, saves.size(), "", 1);
+            case Request.Feed feed -> page(feed);
+            default -> new Reply.Located(new ShardRange(0, 1, 1));
+        };
+    }
+
+    private Reply page(Request.Feed feed) {
+        feedRequests.incrementAndGet();
+        long through = Math.min(events, feed.after() + feed.limit());
+        return new Reply.FeedPage(LongStream.rangeClosed(feed.after() + 1, through)
+                .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, Event.binary("e", "", new byte[2000])))
+                .toList(), through, through < events);
+    }
+
+    @Override
+    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+        return send(append);
+    }
+
+    @Override
+    public String cluster() {
+        return "c";
+    }
+
+    @Override
+    public Caller identify(String key) {
+        return Caller.KNOWN;
+    }
+
+    @Override
+    public Payer payer(String key, String tenant) {
+        return Payer.tenant("t");
+    }
+
+    @Override
+    public Executor bulk(Payer payer) {
+        return ForkJoinPool.commonPool();
+    }
+}
