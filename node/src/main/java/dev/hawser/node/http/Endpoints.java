@@ -13,7 +13,7 @@ final class Endpoints {
         CompletableFuture<Response> serve(HttpCall call);
 
         /** How a caller is told of a refusal, whether that came from {@link #serve} or before it. */
-        default Response refuse(HttpHeaders request, Problem problem) {
+        default Response refuse(Target target, HttpHeaders request, Problem problem) {
             return problem.response();
         }
     }

@@ -35,8 +35,12 @@ final class FeedEndpoints {
             }
 
             @Override
-            public Response refuse(HttpHeaders request, Problem problem) {
-                return EventStream.isAskedFor(request) ? EventStream.refuse(request, problem) : problem.response();
+            public Response refuse(Target target, HttpHeaders request, Problem problem) {
+                // A 200 would tell it that it follows from now, and it would come back for a later end.
+                boolean hasNoPlaceYet = startsAtEnd(target) && place(target, request) == null;
+                return EventStream.isAskedFor(request) && !hasNoPlaceYet
+                        ? EventStream.refuse(request, problem)
+                        : problem.response();
             }
         };
     }
@@ -56,11 +60,9 @@ final class FeedEndpoints {
             return from(call, feeds, scope, cursor, start -> feeds.pageAsync(scope, start, limit))
                     .thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
         }
-        // A client that reconnects repeats its first URL, so the header is the newer of the two.
-        String lastSeen = call.headers().get(EventStream.LAST_ID, "");
         call.reserve(Resource.STREAMS, 1);
         Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
-        String known = lastSeen.isEmpty() ? cursor : lastSeen;
+        String known = place(call.target(), call.headers());
         return from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
                 follower -> new EventStream(follower, lease, scope, () -> backend.send(keyCheck), limits.heartbeat(),
                         bulk)
@@ -71,7 +73,7 @@ final class FeedEndpoints {
     private static <T> CompletableFuture<T> from(HttpCall call, Feeds feeds, FeedScope scope, @Nullable String cursor,
             Function<@Nullable String, CompletableFuture<T>> read) {
         boolean acceptsLoss = call.target().choice("accept_loss", "false", "true");
-        if (startsAtEnd(call) && cursor == null) {
+        if (startsAtEnd(call.target()) && cursor == null) {
             return feeds.endAsync(scope).thenCompose(read);
         }
         return cursor != null && acceptsLoss
@@ -79,8 +81,14 @@ final class FeedEndpoints {
                 : read.apply(cursor);
     }
 
-    static boolean startsAtEnd(HttpCall call) {
-        return call.target().choice("start", "beginning", "end");
+    /** A client that reconnects repeats its first URL, so the header is the newer of the two. */
+    private static @Nullable String place(Target target, HttpHeaders request) {
+        String lastSeen = request.get(EventStream.LAST_ID, "");
+        return lastSeen.isEmpty() ? target.text("cursor") : lastSeen;
+    }
+
+    static boolean startsAtEnd(Target target) {
+        return target.choice("start", "beginning", "end");
     }
 
     static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {

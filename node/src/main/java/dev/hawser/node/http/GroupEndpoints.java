@@ -112,7 +112,7 @@ final class GroupEndpoints {
         try {
             FeedScope scope = new FeedScope(target.choice("all_tenants", "false", "true") ? null : call.tenant(),
                     target.text("stream"), Set.copyOf(target.types()));
-            return new Group(call.tenant(), call.name("group name", 4), scope, FeedEndpoints.startsAtEnd(call),
+            return new Group(call.tenant(), call.name("group name", 4), scope, FeedEndpoints.startsAtEnd(target),
                     target.limit(), Duration.ofSeconds(target.number("patience", 0, Group.PATIENCE.toSeconds())));
         } catch (IllegalArgumentException outOfRange) {
             throw Problem.badRequest(String.valueOf(outOfRange.getMessage()));

@@ -102,8 +102,8 @@ final class HttpApi {
 
     Response refuse(HttpRequest request, Problem problem) {
         try {
-            return endpoints.find(request.method().name(), Target.parse(request.uri()).path())
-                    .refuse(request.headers(), problem);
+            Target target = Target.parse(request.uri());
+            return endpoints.find(request.method().name(), target.path()).refuse(target, request.headers(), problem);
         } catch (Problem noEndpoint) {
             return problem.response();
         }

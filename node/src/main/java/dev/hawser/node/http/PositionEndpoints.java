@@ -61,7 +61,9 @@ public final class PositionEndpoints {
         return blocking(() -> {
             Positions.Saved saved = cursor != null
                     ? positions.reset(name, cursor)
-                    : acceptsLoss ? positions.acceptLoss(name) : positions.reset(name, FeedEndpoints.startsAtEnd(call));
+                    : acceptsLoss
+                            ? positions.acceptLoss(name)
+                            : positions.reset(name, FeedEndpoints.startsAtEnd(call.target()));
             if (saved == null) {
                 throw new Problem(404, "not_found", "there is no such position");
             }

@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,19 @@ class LongCallsTest implements Backend {
         assertTrue(text(stream.next().join()).startsWith("event: problem"));
         assertEquals(List.of(), stream.next().join());
         stream.close();
+    }
+
+    @Test
+    void aStreamWhoseEndIsNotKnownIsNotToldThatItIsOpen() {
+        Endpoints.Endpoint feed = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofTenant("t"));
+        ToIntBiFunction<String, String> status = (query, lastId) -> feed.refuse(Target.parse("/v1/feed?" + query),
+                new DefaultHttpHeaders().set("Accept", EventStream.TYPE).set(EventStream.LAST_ID, lastId),
+                Problem.of(ErrorCode.UNAVAILABLE, "a shard is down")).status();
+        assertEquals(503, status.applyAsInt("start=end", ""));
+        assertEquals(200, status.applyAsInt("start=end", "c"));
+        assertEquals(200, status.applyAsInt("start=end&cursor=c", ""));
+        assertEquals(200, status.applyAsInt("start=beginning", ""));
     }
 
     @Test
