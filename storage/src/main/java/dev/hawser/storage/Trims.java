@@ -17,6 +17,9 @@ public interface Trims {
     /** The last committed entry after which the log has grown by so many bytes; at least {@link #trimmed}. */
     long lastOlderThan(int shard, long bytes);
 
+    /** What a committed entry takes in the log, or 0 if it is not there. It reads only the index. */
+    long storedBytes(int shard, long index);
+
     /** The log's size on the disk, and the free space. */
     long roomBytes() throws IOException;
 

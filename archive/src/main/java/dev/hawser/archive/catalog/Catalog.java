@@ -139,11 +139,13 @@ public record Catalog(ObjectStore store, long era) {
 
     /**
      * Returns once the bytes have been read back. Many nodes settle the same bytes, and all but the first only read. A
-     * name that holds anything else is spoilt for good, so the bytes then get another.
+     * name that holds anything else is spoilt for good, so the bytes then get another. The second is always the same, since
+     * they are settled again and again.
      */
     private void settle(String stem, byte[] bytes, RandomGenerator random) {
         String name = stem + "-" + mark(bytes);
-        if (!isStored(name, bytes) && !isStored(name + "-" + HEX.toHexDigits(random.nextLong()), bytes)) {
+        if (!isStored(name, bytes) && !isStored(name + "-" + HEX.toHexDigits(0L), bytes)
+                && !isStored(name + "-" + HEX.toHexDigits(random.nextLong()), bytes)) {
             throw StoreException.wrong(name, "it is not what was to be stored");
         }
     }

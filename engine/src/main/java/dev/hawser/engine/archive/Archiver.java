@@ -8,7 +8,6 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
-import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.RequestRefusedException;
@@ -21,12 +20,9 @@ import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Configuration;
-import dev.hawser.storage.DamagedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -86,7 +82,7 @@ public final class Archiver {
         rewriter = new Rewriter(shards, proofs, publisher, lanes.rewrites);
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
         scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
-        trimming = new Trimming(shards, proofs, publisher, rewriter, lanes);
+        trimming = new Trimming(shards, proofs, publisher, rewriter, lanes, this::takeTurn);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming::isOverdue);
     }
 
@@ -216,7 +212,9 @@ public final class Archiver {
                 backlog.published = base;
                 backlog.readsAgain = false;
             });
-        } else if (!lookOn(shard, backlog) && isDue(shard, backlog, newest) && backlog.proposal == null
+        } else if (!hasLooked(shard, backlog, newest)) {
+            lookOn(shard, backlog);
+        } else if (isDue(shard, backlog, newest) && backlog.proposal == null
                 && proposals < MOST_PROPOSALS && trimming.mayCut(shard)) {
             cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest,
                     shard.committed(), volumeBytes(), backlog.nameIsSpoilt));
@@ -264,55 +262,44 @@ public final class Archiver {
 
     private Urgency urgency(HostedShard shard, Unarchived backlog) {
         Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
-        return waitingBytes(shard, backlog) >= 2 * volumeBytes() || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual;
+        return backlog.look.size().bytes() >= 2 * volumeBytes() || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual;
     }
 
-    /**
-     * Looks for the first event that a restore would lose, and returns false if that is known. A restore has only what a published
-     * certificate covers.
-     */
-    private boolean lookOn(HostedShard shard, Unarchived backlog) {
+    /** Whether it is known if an event follows the newest certificate. */
+    private static boolean hasLooked(HostedShard shard, Unarchived backlog, @Nullable ArchiveCertificate newest) {
+        Unarchived.Look look = backlog.look;
+        return look.after() == (newest == null ? 0 : newest.through())
+                && (look.hasEvent() || look.through() >= shard.committed());
+    }
+
+    /** Measures what a restore would lose, if that has changed. A restore has only what a published certificate covers. */
+    private void lookOn(HostedShard shard, Unarchived backlog) {
         ArchiveCertificate newest = shard.replica.log().archived();
         long committed = shard.committed();
         Unarchived.Look last = backlog.look;
         long known = backlog.published != null ? backlog.published.end().index() : newest == null ? 0 : last.after();
-        if (backlog.isLooking || (known < 0 && loop.now() - backlog.ledSince < RETRY_NANOS)) {
-            return true;
-        } else if (known >= 0 && last.after() == known && (last.hasEvent() || last.through() >= committed)) {
-            return false;
+        if (backlog.isLooking || (known < 0
+                ? loop.now() - backlog.ledSince < RETRY_NANOS
+                : last.after() == known && last.size().through() >= committed)) {
+            return;
         }
         backlog.isLooking = true;
-        lanes.looks.run(shard.id, urgency(shard, backlog), () -> {
-            long after = newest != null && known < 0 ? surelyPublished(new Certified(newest, committed)) : known;
-            return look(shard.id, after, last.after() == after ? last.through() : after, committed);
-        }, () -> isCurrent(shard, backlog), look -> {
+        Looker looker = new Looker(loop.store, shard.id, last,
+                () -> newest != null && known < 0 ? surelyPublished(new Certified(newest, committed)) : known,
+                committed, 2 * volumeBytes());
+        lanes.looks.run(shard.id, urgency(shard, backlog), looker, () -> isCurrent(shard, backlog), look -> {
             backlog.isLooking = false;
             if (look != null) {
                 backlog.look = look;
                 takeTurn(shard.id);
             }
         });
-        return true;
     }
 
     /** For a new leader whose store does not answer. Each certificate is published before the next volume is cut. */
     private long surelyPublished(Certified newest) {
         Certified before = newest.before(loop.store);
         return before == null ? 0 : before.certificate().through();
-    }
-
-    /** Each certificate is itself an entry, so an idle shard must not be archived for that alone. */
-    private Unarchived.Look look(int shard, long after, long from, long committed) {
-        // What is trimmed has been published.
-        for (long index = Math.max(from, loop.store.trims().trimmed(shard)) + 1; index <= committed; index++) {
-            Entry entry = loop.store.entry(shard, index);
-            if (entry == null) {
-                throw new DamagedException(shard, 0); // The replica has been dropped.
-            } else if (entry.body() instanceof EventBatch first) {
-                return new Unarchived.Look(after, index - 1, first.timeMillis());
-            }
-        }
-        return new Unarchived.Look(after, committed, Unarchived.Look.NO_EVENT);
     }
 
     /** Also ends the flushes that wait for nothing. */
@@ -329,7 +316,7 @@ public final class Archiver {
         long since = Objects.requireNonNullElse(backlog.waitingSince, loop.now());
         backlog.waitingSince = since;
         // The event's own time survives a change of leader, and this node's clock a leader whose time was wrong.
-        return stale || !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes()
+        return stale || !backlog.flushes.isEmpty() || backlog.look.size().bytes() >= volumeBytes()
                 || trimming.isPressed(shard)
                 || loop.now() - since >= HOUR_NANOS
                 || TimeUnit.MILLISECONDS.toNanos(waitingMillis(backlog)) >= HOUR_NANOS;
@@ -342,15 +329,6 @@ public final class Archiver {
 
     private long waitingMillis(Unarchived backlog) {
         return backlog.look.hasEvent() ? Math.max(1, loop.platform.wallMillis() - backlog.look.firstEventMillis()) : 0;
-    }
-
-    /** By the size of this node's recent entries, or else of the shard's archived ones: no entry pays for a count. */
-    private long waitingBytes(HostedShard shard, Unarchived backlog) {
-        long stored = loop.counters.get(Counters.Kind.ENTRIES_STORED);
-        Base base = backlog.published;
-        long each = Math.max(stored == 0 ? 0 : loop.counters.get(Counters.Kind.BYTES_STORED) / stored,
-                base == null ? 0 : base.totals().bytes() / base.end().index() / 2);
-        return backlog.look.hasEvent() ? (shard.committed() - backlog.look.through()) * each : 0;
     }
 
     private static Hash baseOf(@Nullable ArchiveCertificate certificate) {
@@ -429,7 +407,7 @@ public final class Archiver {
         ArchiveCertificate newest = shard.replica.log().archived();
         return new ArchiveReport.Shard(shard.id, newest == null ? null : newest.statement(),
                 loop.store.trims().trimmed(shard.id),
-                backlog.published == null ? 0 : backlog.published.totals().bytes(), waitingBytes(shard, backlog),
+                backlog.published == null ? 0 : backlog.published.totals().bytes(), backlog.look.size().bytes(),
                 waitingMillis(backlog));
     }
 }

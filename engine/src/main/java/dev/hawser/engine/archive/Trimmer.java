@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,13 @@ final class Trimmer {
     private final Publisher publisher;
     private final Rewriter rewriter;
     private final Lanes lanes;
+    private final IntConsumer onTrimmed;
     private final Set<Integer> trimming = new HashSet<>();
     /** The shards whose replicas wait for a base, or for its heads. */
     private final Set<Integer> fetching = new HashSet<>();
     private final Map<Integer, Long> retryAt = new HashMap<>();
+    /** A full member takes no entries, so it hears of newer certificates only from its leader's offers. */
+    private final Map<Integer, ArchiveCertificate> offered = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
@@ -52,21 +56,35 @@ final class Trimmer {
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
 
-    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes) {
+    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes, IntConsumer onTrimmed) {
         this.set = set;
         loop = set.loop;
         this.publisher = publisher;
         this.rewriter = rewriter;
         this.lanes = lanes;
+        this.onTrimmed = onTrimmed;
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
                 .forEach(set.histories.damagedHeads::add);
     }
 
+    /** The newest certificate that is known to be committed, and whose entries this replica has. */
+    @Nullable
+    ArchiveCertificate newest(HostedShard shard) {
+        ArchiveCertificate own = shard.replica.log().archived();
+        ArchiveCertificate offer = offered.get(shard.id);
+        if (offer != null && offer.through() > (own == null ? 0 : own.through())
+                && shard.replica.log().holds(offer.statement().end())) {
+            return offer;
+        }
+        offered.remove(shard.id);
+        return own;
+    }
+
     /** {@code through} ends a stored run, and the newest committed certificate covers it. */
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
-        ArchiveCertificate certificate = log.archived();
+        ArchiveCertificate certificate = newest(shard);
         if (certificate == null || through > certificate.through() || !publisher.isReady()
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
@@ -84,6 +102,7 @@ final class Trimmer {
             if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
+                onTrimmed.accept(shard.id);
             }
         });
     }
@@ -98,6 +117,7 @@ final class Trimmer {
         LogPosition end = certificate.statement().end();
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             LogResets.goOnFrom(replica, end);
+            offered.merge(shard.id, certificate, (one, other) -> one.through() >= other.through() ? one : other);
         } else if (LogResets.mayStartFrom(replica, end)) {
             fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), keptNow(shard),
                     base -> {

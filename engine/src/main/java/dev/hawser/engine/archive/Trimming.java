@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /** Decides when each of a node's replicas is trimmed, or starts from a base. See {@code docs/internals/archive.md}. */
 final class Trimming {
@@ -37,14 +38,19 @@ final class Trimming {
     private final BitSet overdue = new BitSet();
     /** By shard, the certificate under which there was last nothing more to trim. */
     private final Map<Integer, Long> trimmedUnder = new HashMap<>();
+    /** The shards whose next volume waits for a trim. */
+    private final BitSet heldUp = new BitSet();
+    private final IntConsumer giveTurn;
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
     private int hosted;
 
-    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes) {
+    /** @param giveTurn is told of a shard that {@link #mayCut} has held up, when it is worth asking again */
+    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes, IntConsumer giveTurn) {
         this.set = set;
         loop = set.loop;
-        trimmer = new Trimmer(set, publisher, rewriter, lanes);
+        this.giveTurn = giveTurn;
+        trimmer = new Trimmer(set, publisher, rewriter, lanes, this::resume);
         offers = new BaseOffers(set, proofs);
         set.host.offerBasesWith(offers::offer);
         set.repairs.tell(this::onDamage);
@@ -52,6 +58,11 @@ final class Trimming {
 
     static long certified(HostedShard shard) {
         ArchiveCertificate newest = shard.replica.log().archived();
+        return newest == null ? 0 : newest.through();
+    }
+
+    private long trimmable(HostedShard shard) {
+        ArchiveCertificate newest = trimmer.newest(shard);
         return newest == null ? 0 : newest.through();
     }
 
@@ -77,10 +88,25 @@ final class Trimming {
 
     /** Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. */
     boolean mayCut(HostedShard shard) {
-        return !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) == certified(shard);
+        boolean may = !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) >= certified(shard);
+        // Appends wait, so it is judged at once. With little room left, the slow pace gives compaction its time.
+        if (!may && !heldUp.get(shard.id) && set.host.hasSpareRoom()) {
+            heldUp.set(shard.id);
+            List<Asked> asked = List.of(new Asked(shard, trimmable(shard)));
+            loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> verdicts.forEach(this::act));
+        }
+        return may;
+    }
+
+    private void resume(int shard) {
+        if (heldUp.get(shard)) {
+            heldUp.clear(shard);
+            giveTurn.accept(shard);
+        }
     }
 
     void eachSecond() {
+        heldUp.clear();
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.
             set.all().stream().filter(shard -> shard.replica.leads())
@@ -91,7 +117,7 @@ final class Trimming {
         if (!looking) {
             List<Asked> next = set.all().stream().filter(shard -> shard.id > lookedThrough)
                     .sorted(Comparator.comparingInt(shard -> shard.id)).limit(SHARDS_A_SECOND)
-                    .map(shard -> new Asked(shard, certified(shard))).toList();
+                    .map(shard -> new Asked(shard, trimmable(shard))).toList();
             lookedThrough = next.size() < SHARDS_A_SECOND ? Shards.DIRECTORY : next.getLast().shard.id;
             looking = true;
             loop.offload(Urgency.INDEX, () -> judge(next), verdicts -> {
@@ -122,6 +148,7 @@ final class Trimming {
         overdue.set(asked.shard.id, verdict.overdue());
         if (verdict.trimTo() == 0) {
             trimmedUnder.put(asked.shard.id, asked.certified);
+            resume(asked.shard.id);
         } else if (!asked.shard.isDropped()) {
             trimmer.trim(asked.shard, verdict.trimTo());
         }

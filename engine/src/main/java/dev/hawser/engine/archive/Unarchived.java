@@ -29,16 +29,27 @@ final class Unarchived {
     }
 
     /** The entries that a restore would lose, as far as they have been looked at. */
-    record Look(long after, long through, long firstEventMillis) {
-        static final long NO_EVENT = Long.MIN_VALUE;
+    record Look(long after, long through, long firstEventMillis, Size size) {
+        private static final long NO_EVENT = Long.MIN_VALUE;
+
+        static Look withNoEvent(long after, long through) {
+            return new Look(after, through, NO_EVENT, Size.noneThrough(through));
+        }
 
         boolean hasEvent() {
             return firstEventMillis != NO_EVENT;
         }
     }
 
+    /** Of the entries from a look's first event on: exactly through one index, and with an estimate through another. */
+    record Size(long counted, long countedBytes, long through, long bytes) {
+        static Size noneThrough(long index) {
+            return new Size(index, 0, index, 0);
+        }
+    }
+
     final List<Flush> flushes = new ArrayList<>();
-    Look look = new Look(-1, 0, Look.NO_EVENT);
+    Look look = Look.withNoEvent(-1, 0);
     @Nullable
     Proposal proposal;
     /** The base of the newest certificate that has been read back from the store. */

@@ -18,6 +18,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,6 +114,18 @@ class FailingStoreTest {
         });
     }
 
+    @Test
+    void aDamagedObjectOfTheDirectoryGetsOneSoundCopy() {
+        play((s, archivist) -> {
+            String name = first(s, "eras/.*/directory/.*");
+            byte[] sound = objects(s).get(name).clone();
+            objects(s).get(name)[0] ^= 1;
+            archivist.flushAll();
+            archivist.flushAll();
+            assertEquals(1, objects(s).values().stream().filter(bytes -> Arrays.equals(bytes, sound)).count());
+        });
+    }
+
     /** No node remembers the lost bases, and the runs that the volumes ended in have since been completed. */
     @Test
     void archivingGoesOnAfterTheStoreHasLostItsLastWrites() {
@@ -155,7 +168,11 @@ class FailingStoreTest {
             s.world.archive.set(Fault.FULL, 1);
             s.until("it is certified", () -> s.replica(leader).log().archived().through() >= last);
             if (restarts) {
-                restart(s, members(s));
+                members(s).forEach(machine -> {
+                    machine.kill();
+                    machine.start();
+                });
+                s.until("one leads", () -> members(s).stream().anyMatch(member -> s.replica(member).takesProposals()));
             }
             s.run(5 * SECOND);
             ArchiveReport.Shard shard = report(s, s.leader(members(s))).shards().getFirst();
@@ -164,6 +181,18 @@ class FailingStoreTest {
             s.world.archive.heal();
             archivist.flushAll();
             assertEquals(0, report(s, s.leader(members(s))).shards().getFirst().waitingMillis());
+        });
+    }
+
+    /** The sizes of a node's other entries say nothing of these. */
+    @Test
+    void theLagIsTheSizeOfTheEntriesThatWait() {
+        play((s, archivist) -> {
+            archive(s, archivist, 300);
+            s.world.archive.set(Fault.DOWN, 1);
+            IntStream.range(0, 5).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 10_000)));
+            s.run(3 * SECOND);
+            assertEquals(50_000.0, (double) report(s, s.leader(members(s))).shards().getFirst().waitingBytes(), 5000);
         });
     }
 

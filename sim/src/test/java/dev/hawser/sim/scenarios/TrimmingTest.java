@@ -52,7 +52,7 @@ class TrimmingTest {
     private static final Shape THREE_OF_SIX = Shape.plain(6, 3, 1);
 
     /** Every node keeps as little as it may. */
-    private static void play(Consumer<Stage> script) {
+    static void play(Consumer<Stage> script) {
         Stage.play(THREE_OF_SIX, s -> {
             s.world.localRetentionBytes = 1;
             for (Machine machine : s.nodes) {
@@ -443,6 +443,35 @@ class TrimmingTest {
         });
     }
 
+    /** The archive's backlog may take hours to pass the end of its log. */
+    @Test
+    void aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered() {
+        play(s -> {
+            Machine small = shrinkAFollowersDiskInAnOutage(s, new Archivist(s.world, s.operator));
+            Machine leader = s.leader(members(s));
+            long before = s.committed(leader) + 5;
+            IntStream.range(0, 50).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000)));
+            long first = s.committed(leader);
+            s.dam((_, _, message) -> message instanceof Message.CertifyRequest request
+                    && request.statement().end().index() > first);
+            Stage.Dam seals = s.dam(Message.CertifySeal.class, leader);
+            s.world.archive.heal();
+            s.within(20 * SECOND, "a volume is sealed", () -> !seals.held.isEmpty());
+            while (!isFull(small)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            s.never(3 * SECOND, "it trims", () -> squeeze(List.of(small)) && trimmed(small) > before);
+            commit(s, s.newAppend());
+            long last = s.last(small).index();
+            seals.remove();
+            s.within(20 * SECOND, "it trims", () -> squeeze(List.of(small)) && trimmed(small) > before);
+            assertEquals(last, s.last(small).index());
+            small.cutPower();
+            assertNotNull(small.start());
+            small.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
     /** Orders go on coming while the archive is down, until the member has no room left even for those. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -493,6 +522,31 @@ class TrimmingTest {
             trimAll(s, 5);
             assertTrue(s.read(leader, null).head() >= written + 11);
         });
+    }
+
+    /** Each volume waits for the trim of the last, but for no timer. Another program takes the room that is given back. */
+    @Test
+    void theBacklogOfFullDisksIsArchivedWithoutPauses() {
+        play(s -> {
+            trimAll(s, 5);
+            s.world.archive.set(Fault.DOWN, 1);
+            IntStream.range(0, 80).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000)));
+            Machine leader = s.leader(members(s));
+            long last = s.committed(leader);
+            s.until("all are full", () -> squeeze(members(s)) && members(s).stream().allMatch(TrimmingTest::isFull));
+            long before = trimmed(leader);
+            s.world.archive.heal();
+            s.within(30 * SECOND, "it trims", () -> squeeze(members(s)) && trimmed(leader) > before);
+            s.within(5 * SECOND, "all ten volumes are archived",
+                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last);
+            members(s).forEach(member -> member.disk.setCapacity(Long.MAX_VALUE));
+        });
+    }
+
+    /** Keeps their disks full, whatever they give back. */
+    private static boolean squeeze(List<Machine> members) {
+        members.forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + (15 << 10)));
+        return true;
     }
 
     static boolean isFull(Machine machine) {

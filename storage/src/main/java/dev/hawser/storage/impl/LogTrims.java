@@ -64,6 +64,12 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     }
 
     @Override
+    public long storedBytes(int shard, long index) {
+        Location location = reader.locateRun(shard, index);
+        return location == null ? 0 : location.length();
+    }
+
+    @Override
     public long roomBytes() throws IOException {
         return roomBytes(disk, files);
     }
