@@ -18,13 +18,13 @@ import javax.net.ssl.SSLException;
 public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
     /** For dialling: the other end is named by {@code trust}, not by its host name. */
     public SslContext dialling(Trust trust) {
-        return build(SslContextBuilder.forClient().keyManager(key, chain).trustManager(trust)
+        return verifying(SslContextBuilder.forClient().keyManager(key, chain).trustManager(trust)
                 .endpointIdentificationAlgorithm(null).applicationProtocolConfig(Protocol.offer(Protocol.values())));
     }
 
     /** For a port that demands a certificate. */
     public SslContext accepting(Trust trust, Protocol protocol) {
-        return build(SslContextBuilder.forServer(key, chain).trustManager(trust).clientAuth(ClientAuth.REQUIRE)
+        return verifying(SslContextBuilder.forServer(key, chain).trustManager(trust).clientAuth(ClientAuth.REQUIRE)
                 .applicationProtocolConfig(Protocol.offer(protocol)));
     }
 
@@ -39,6 +39,16 @@ public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
             protected void initEngine(SSLEngine engine) {
                 // Netty turns tickets on for each engine, whatever its context says.
                 SSL.setOptions(((ReferenceCountedOpenSslEngine) engine).sslPointer(), SSL.SSL_OP_NO_TICKET);
+            }
+        };
+    }
+
+    private static SslContext verifying(SslContextBuilder builder) {
+        return new DelegatingSslContext(build(builder)) {
+            @Override
+            protected void initEngine(SSLEngine engine) {
+                // Netty would cut the chain to ten certificates.
+                ((ReferenceCountedOpenSslEngine) engine).setVerify(SSL.SSL_CVERIFY_REQUIRED, Trust.MAX_CHAIN);
             }
         };
     }
