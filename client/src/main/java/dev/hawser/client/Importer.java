@@ -55,6 +55,7 @@ public final class Importer {
     private static final long SENT_BYTES = 6 << 20;
     private static final int APPEND_OVERHEAD_BYTES = 2 << 10;
     private static final long PAUSE_MILLIS = 100;
+    private static final int SHRINK = 8;
 
     private record Numbered(long number, Event event) {}
 
@@ -236,6 +237,10 @@ public final class Importer {
 
     private void onFailure(Lane lane, int events, Reply.Failure failure) {
         if (failure.code().isPassing()) {
+            if (failure.isOfTheArchive() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                // Each event that is stored already may take a call to the archive.
+                lane.mostEvents = Math.max(1, events / SHRINK);
+            }
             stuckSince = OptionalLong.of(stuckSince.orElse(System.nanoTime()));
             if (System.nanoTime() - stuckSince.getAsLong() >= patienceNanos) {
                 throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));

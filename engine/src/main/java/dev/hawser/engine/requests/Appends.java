@@ -68,6 +68,7 @@ public final class Appends implements HostedShard.Listener {
     /** Waiting for a leader to be known or ready. */
     private final List<Waits.Wait> parked = new ArrayList<>(0);
     private final Quotas quotas = new Quotas();
+    private final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
     private long proposedBytes;
     /** Of the last term in which this replica proposed. */
     private @Nullable RecentStreams written;
@@ -226,19 +227,26 @@ public final class Appends implements HostedShard.Listener {
                 }
             });
         } else if (repeats) {
-            compare(append, new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored),
-                    false);
+            Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
+            unfinished.resume(shard.replica.term(), append, overlap);
+            compare(append, overlap, false, shard.replica.term(), loop.now() + loop.timeouts.archiveRead());
         }
         return repeats;
     }
 
-    /** Away from the loop, a page at a time, so that a long comparison takes turns with reads. */
-    private void compare(PendingAppend append, Overlap overlap, boolean bulk) {
+    /**
+     * Away from the loop, a page at a time, so that a long comparison takes turns with reads. What a slow archive leaves
+     * undone at the deadline waits for the caller's next try.
+     */
+    private void compare(PendingAppend append, Overlap overlap, boolean bulk, long term, long deadline) {
         loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, history -> {
             if (overlap.advance(history)) {
                 return conclude(append, overlap);
             }
-            compare(append, overlap, true);
+            if (history.isSlow() && loop.platform.nanos() - deadline > 0) {
+                return unfinished.keep(term, append, overlap);
+            }
+            compare(append, overlap, true, term, deadline);
             return null;
         }));
     }

@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * It waits for the disk, so it never runs on the loop.
  */
 final class Overlap {
+    /** How far a comparison has come with no conflict. Committed entries never change, so a retry can go on from it. */
+    record Progress(long committed, int compared, int firstNew, @Nullable StoredPrefix prefix) {}
+
     private static final int NAMED_IDS = 5;
 
     private final int shard;
-    private final long committed;
+    private long committed;
     private final UnsequencedAppend unsequenced;
     private final List<String> changed = new ArrayList<>();
     private final List<String> misplaced = new ArrayList<>();
@@ -38,7 +41,6 @@ final class Overlap {
      * @param prefix the events that came before this append's in the request, and are known to be stored
      */
     Overlap(int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
-
         this.shard = shard;
         this.committed = committed;
         this.unsequenced = unsequenced;
@@ -46,11 +48,30 @@ final class Overlap {
         firstNew = unsequenced.eventKeys().size();
     }
 
-    /** Reads about a page of entries, since each id may be in a large one. Returns whether all are compared. */
+    Progress progress() {
+        return new Progress(committed, compared, firstNew, prefix);
+    }
+
+    /** Only for the same events as that comparison had. */
+    void resume(Progress earlier) {
+        committed = earlier.committed;
+        compared = earlier.compared;
+        firstNew = earlier.firstNew;
+        prefix = earlier.prefix;
+    }
+
+    /**
+     * Reads about a page of entries, since each id may be in a large one, or less from a slow archive. Returns whether all
+     * are compared.
+     */
     boolean advance(History history) {
         List<byte[]> ids = unsequenced.eventIds();
         Entry entry = null;
+        int first = compared;
         for (long bytes = 0; compared < unsequenced.eventKeys().size(); compared++) {
+            if (compared > first && history.isSlow()) {
+                return false;
+            }
             long index = history.findEvent(shard, unsequenced.streamKey(), unsequenced.eventKeys().get(compared),
                     ids.get(compared));
             if (index == 0 || index > committed) {

@@ -215,13 +215,13 @@ public final class Pages {
             addAnchor(anchors, shard.id, after);
         }
         long through = after;
-        for (; through < end; through++) {
+        for (; through < end && (through == after || !store.isSlow()); through++) {
             Store.Slot slot = slot(shard.id, through + 1);
             long owner = slot.owner();
             if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
                 continue;
             }
-            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES || (through > after && store.isSlow())) {
+            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
                 break;
             }
             // A reader can stop after one of its entries, and another page can end just before one.

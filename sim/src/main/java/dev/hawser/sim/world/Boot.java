@@ -58,6 +58,8 @@ public final class Boot implements Platform {
     private long stepAt = NEVER;
     private long stepsAsked;
     private long readDelayNanos;
+    /** Negative but in a read of the archive, whose clock shows the time that its own calls have taken. */
+    private long owedBeforeRead = -1;
     private long suspendedAt = NEVER;
     private long suspendedNanos;
     private int restlessTurns;
@@ -230,7 +232,7 @@ public final class Boot implements Platform {
 
     @Override
     public long nanos() {
-        return clock.nanos();
+        return clock.nanos() + (owedBeforeRead < 0 ? 0 : world.archiveDelayNanos - owedBeforeRead);
     }
 
     private long monotonicNanos() {
@@ -296,7 +298,9 @@ public final class Boot implements Platform {
         // Reads have threads of their own, so their slow calls delay the next read, and never the node's own work.
         later(world.vary(world.shape.syncNanos()) + readDelayNanos, () -> {
             long owed = world.archiveDelayNanos;
+            owedBeforeRead = owed;
             task.run();
+            owedBeforeRead = -1;
             readDelayNanos = world.archiveDelayNanos - owed;
             world.archiveDelayNanos = owed;
         });
