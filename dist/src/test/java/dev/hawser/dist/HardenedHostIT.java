@@ -11,6 +11,24 @@ class HardenedHostIT {
     @TempDir
     Path dir;
 
+    @Test
+    void moreConnectionsThanTheNodeMayOpenFilesLeaveItServing() throws Exception {
+        Installed hawser = Installed.in(dir);
+        try (var _ = hawser.clusterUp(1, 1)) {
+            hawser.run("tenant", "create", "acme").ok();
+            hawser.run("cluster", "down", "--dir", "cluster").ok();
+            hawser.shell("""
+                    (ulimit -n 400; exec hawser node run --config cluster/node-1/node.conf >log 2>&1) &
+                    node=$!
+                    trap 'kill -9 $node; cat log >&2' EXIT
+                    until grep -qs listening log; do kill -0 $node; sleep 0.1; done
+                    port=$(sed -n 's|.*https://.*:||p' log) bash -ec '
+                        for i in {1..600}; do exec {each}<>/dev/tcp/127.0.0.1/$port; done
+                        echo 1 | hawser append acme s --timeout 30'
+                    """, new byte[0]).ok();
+        }
+    }
+
     /** Nothing can be run from a temporary folder that cannot be written, and to stage that takes no privilege. */
     @Test
     void itWorksInAnyEnvironmentAndLeavesNothingForOthersToRead() throws Exception {

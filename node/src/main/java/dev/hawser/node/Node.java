@@ -46,6 +46,7 @@ import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.OpenFiles;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Sockets;
 import java.io.IOException;
@@ -111,7 +112,8 @@ public final class Node implements NodeContext, AutoCloseable {
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),
                     this::died);
-            buffers = new ConnectionBuffers(Pools.forMemory(config.memoryBytes()), parts.refusals());
+            buffers = new ConnectionBuffers(Pools.forNode(config.memoryBytes(), OpenFiles.ofProcess().connections()),
+                    parts.refusals());
             Store store = openStore(parts);
             Directory directory = startDirectory(parts, genesis, build, store);
             wiring = new Wiring(parts, directory, store);

@@ -16,6 +16,11 @@ public final class Pools {
 
     /** For a node whose {@code memory} setting is this many bytes. */
     public static Pools forMemory(long memory) {
+        return forNode(memory, Long.MAX_VALUE);
+    }
+
+    /** The same, where open files allow only so many connections. */
+    public static Pools forNode(long memory, long connections) {
         return new Pools(resource -> switch (resource) {
             case BYTES -> Math.max(memory / 2, 16 * MIB);
             case BUFFERS -> Math.max(memory / 8, 16 * MIB);
@@ -24,7 +29,7 @@ public final class Pools {
             case BULK_READS, CALLS -> 1024;
             case PROOFS -> 128;
             case STREAMS -> Math.min(Math.max(memory / MIB, 64), 1024);
-            case CONNECTIONS -> Math.min(Math.max(memory >> 16, 1024), 16_384);
+            case CONNECTIONS -> Math.min(Math.min(Math.max(memory >> 16, 1024), 16_384), connections);
         });
     }
 

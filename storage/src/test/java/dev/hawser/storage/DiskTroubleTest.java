@@ -13,9 +13,11 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,13 @@ class DiskTroubleTest {
     @BeforeEach
     void start() throws IOException {
         node = new SteppedStore(1);
+    }
+
+    @Test
+    void aLackOfOpenFilesIsNoFailureOfTheDisk() {
+        DiskState state = new DiskState(node.disk.mount(), 0, () -> {});
+        state.fail(new FileSystemException("anchor", null, "Too many open files"));
+        assertTrue(state.needsReopening());
     }
 
     private void append(int shard) {

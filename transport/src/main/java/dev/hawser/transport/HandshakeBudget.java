@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds one port's unauthenticated connections in number and rate, without letting them shut others out.
  *
  * <p>A new connection is never refused for lack of room: the oldest silent one is evicted. A handshake that succeeds
- * uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own.
+ * uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own. The
+ * others share two: one for the hosts that call seldom, and one for those that press.
  */
 public final class HandshakeBudget {
     static final int MAX_WAITING = 512;
@@ -23,7 +24,11 @@ public final class HandshakeBudget {
     private static final long NANOS_EACH = TimeUnit.SECONDS.toNanos(1) / 50;
     /** What {@link #reserve} returns when the handshake would have to wait too long. */
     public static final long REFUSED = -1;
+    private static final int SUCCESSES_PER_FAILURE = 10;
     private static final int KNOWN_HOSTS = 4096;
+    /** A stranger presses once it has tried more than five times a second, after a burst of 16. */
+    private static final long NANOS_EACH_TRY = TimeUnit.SECONDS.toNanos(1) / 5;
+    private static final long PRESSING_NANOS = 16 * NANOS_EACH_TRY;
 
     public interface Waiter {
         InetAddress source();
@@ -31,27 +36,63 @@ public final class HandshakeBudget {
         void refuse(Refusal refusal);
     }
 
-    private final Set<Waiter> silent = new LinkedHashSet<>();
-    private final Map<Waiter, TokenBucket> shaking = new LinkedHashMap<>();
-    /** Apart from those that shake hands, which would otherwise be evicted before their turn came. */
-    private final Map<Waiter, TokenBucket> reserved = new HashMap<>();
-    private final TokenBucket strangers = new TokenBucket();
-    private final Map<InetAddress, TokenBucket> known = new LinkedHashMap<>(16, 0.75f, true);
+    /** A rate of handshakes. What it gets back brings forward the turns that it has given out. */
+    private static final class Allowance {
+        final TokenBucket bucket = new TokenBucket();
+        long refundedNanos;
 
-    /** Whether a handshake from that host would be refused now. */
-    synchronized boolean isSpent(InetAddress source, long now) {
-        return waitNanos(known.getOrDefault(source, strangers), now) > 0;
+        /** How long until it has room for one more handshake. */
+        long waitNanos(long now) {
+            return Math.max(0, bucket.debtNanos(now) - (BURST - 1) * NANOS_EACH);
+        }
+
+        void refund(long nanos) {
+            bucket.refund(nanos);
+            refundedNanos += nanos;
+        }
     }
 
-    /** How long until the bucket has room for one more handshake. */
-    private static long waitNanos(TokenBucket bucket, long now) {
-        return Math.max(0, bucket.debtNanos(now) - (BURST - 1) * NANOS_EACH);
+    /** It comes when the time and all of the allowance's refunds add up to {@code at}. */
+    private record Turn(Allowance allowance, long at) {}
+
+    private final int maxWaiting = OpenFiles.ofProcess().strangers();
+    private final Set<Waiter> silent = new LinkedHashSet<>();
+    private final Map<Waiter, Allowance> shaking = new LinkedHashMap<>();
+    /** Apart from those that shake hands, which would otherwise be evicted before their turn came. */
+    private final Map<Waiter, Turn> reserved = new HashMap<>();
+    private final Allowance seldom = new Allowance();
+    private final Allowance pressing = new Allowance();
+    private final Map<InetAddress, Allowance> known = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<InetAddress, TokenBucket> strangersTries = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Whether a handshake from that host would be refused now, in which case this counts as its try. */
+    synchronized boolean isSpent(InetAddress source, long now) {
+        boolean spent = allowance(source, now).waitNanos(now) > 0;
+        if (spent) {
+            countTry(source, now);
+        }
+        return spent;
+    }
+
+    private Allowance allowance(InetAddress source, long now) {
+        TokenBucket tries = strangersTries.get(source);
+        return known.getOrDefault(source, tries != null && tries.debtNanos(now) >= PRESSING_NANOS ? pressing : seldom);
+    }
+
+    private void countTry(InetAddress source, long now) {
+        TokenBucket tries = strangersTries.computeIfAbsent(source, host -> new TokenBucket());
+        if (tries.debtNanos(now) < 2 * PRESSING_NANOS) {
+            tries.take(NANOS_EACH_TRY, now);
+        }
+        if (strangersTries.size() > KNOWN_HOSTS) {
+            removeOldest(strangersTries.keySet());
+        }
     }
 
     void arrived(Waiter waiter) {
         Waiter evicted = null;
         synchronized (this) {
-            if (silent.size() >= MAX_WAITING) {
+            if (silent.size() >= maxWaiting) {
                 evicted = removeOldest(silent);
             }
             silent.add(waiter);
@@ -68,37 +109,47 @@ public final class HandshakeBudget {
         return allowed;
     }
 
-    /** The nanoseconds after which the connection may {@link #start}, or {@link #REFUSED}. */
+    /**
+     * The nanoseconds after which the connection may {@link #start} at the latest, or {@link #REFUSED}. A known host's
+     * handshakes mostly succeed, so it gets a turn that will come in time if those before it do.
+     */
     public synchronized long reserve(Waiter waiter, long now, long patienceNanos) {
         silent.remove(waiter);
-        TokenBucket bucket = known.getOrDefault(waiter.source(), strangers);
-        long wait = waitNanos(bucket, now);
-        if (wait > patienceNanos) {
+        Allowance allowance = allowance(waiter.source(), now);
+        countTry(waiter.source(), now);
+        long wait = allowance.waitNanos(now);
+        if (Math.floorDiv(wait - 1, known.containsKey(waiter.source()) ? SUCCESSES_PER_FAILURE : 1) >= patienceNanos) {
             return REFUSED;
         }
-        bucket.take(NANOS_EACH, now);
-        reserved.put(waiter, bucket);
+        allowance.bucket.take(NANOS_EACH, now);
+        reserved.put(waiter, new Turn(allowance, now + allowance.refundedNanos + wait));
         return wait;
+    }
+
+    /** What is left of the wait that {@link #reserve} gave. */
+    public synchronized long waitNanos(Waiter waiter, long now) {
+        Turn turn = Objects.requireNonNull(reserved.get(waiter));
+        return Math.max(0, turn.at - turn.allowance.refundedNanos - now);
     }
 
     public void start(Waiter waiter) {
         Waiter evicted = null;
         synchronized (this) {
-            if (shaking.size() >= MAX_WAITING) {
+            if (shaking.size() >= maxWaiting) {
                 evicted = removeOldest(shaking.keySet());
             }
-            shaking.put(waiter, Objects.requireNonNull(reserved.remove(waiter)));
+            shaking.put(waiter, Objects.requireNonNull(reserved.remove(waiter)).allowance);
         }
         evict(evicted);
     }
 
     /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
     public synchronized int succeeded(Waiter waiter) {
-        TokenBucket bucket = shaking.remove(waiter);
-        if (bucket != null) {
-            bucket.refund(NANOS_EACH - NANOS_EACH / 10);
+        Allowance allowance = shaking.remove(waiter);
+        if (allowance != null) {
+            allowance.refund(NANOS_EACH - NANOS_EACH / SUCCESSES_PER_FAILURE);
         }
-        known.computeIfAbsent(waiter.source(), host -> new TokenBucket());
+        known.computeIfAbsent(waiter.source(), host -> new Allowance());
         if (known.size() > KNOWN_HOSTS) {
             removeOldest(known.keySet());
         }
@@ -106,7 +157,7 @@ public final class HandshakeBudget {
     }
 
     /**
-     * A whole request has come with no valid key. From a host that has shown one, that counts as a success: it may be a
+     * A request has come with no valid key, or one that cannot be read. From a host that has shown one, that counts as a success: it may be a
      * proxy, whose other callers must not pay for this one.
      */
     public synchronized void spoke(Waiter waiter) {
@@ -118,9 +169,9 @@ public final class HandshakeBudget {
     public synchronized void left(Waiter waiter) {
         silent.remove(waiter);
         shaking.remove(waiter);
-        TokenBucket unused = reserved.remove(waiter);
+        Turn unused = reserved.remove(waiter);
         if (unused != null) {
-            unused.refund(NANOS_EACH);
+            unused.allowance.refund(NANOS_EACH);
         }
     }
 

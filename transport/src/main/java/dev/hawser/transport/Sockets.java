@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public final class Sockets {
     public static final int HANDSHAKE_MILLIS = 10_000;
     /** The kernel's queue knows no tenants, so it must be kept empty even by a busy loop. On epoll, Netty takes one. */
     private static final int ACCEPTS_PER_ROUND = 256;
+    private static final int ACCEPT_PAUSE_MILLIS = 100;
 
     /** An open connection whose other end has proved its identity, with {@code chain}. {@code local} is null if the other end asked for no certificate, as HTTPS does not. */
     public record Secured(Channel channel, @Nullable Identity local, Identity remote, List<X509Certificate> chain) {}
@@ -85,6 +87,14 @@ public final class Sockets {
                 } else {
                     channel.unsafe().closeForcibly();
                 }
+            }
+
+            // As when no file can be opened. Netty would log that, which needs a file too, and then ends the thread.
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable failedAccept) {
+                context.channel().config().setAutoRead(false);
+                context.executor().schedule(() -> context.channel().config().setAutoRead(true), ACCEPT_PAUSE_MILLIS,
+                        TimeUnit.MILLISECONDS);
             }
         };
         InetSocketAddress local = Addresses.resolve(address);

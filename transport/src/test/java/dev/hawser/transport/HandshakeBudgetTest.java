@@ -17,16 +17,36 @@ class HandshakeBudgetTest {
 
     @Test
     void failedHandshakesUseUpTheRateAndTimeRestoresIt() {
-        for (int i = 0; i < HandshakeBudget.BURST; i++) {
-            assertTrue(fail(1, 0));
+        assertEquals(16 + HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1, 0)).count());
+        assertEquals(50, IntStream.range(0, 1000).filter(i -> fail(1, TimeUnit.SECONDS.toNanos(1))).count());
+    }
+
+    @Test
+    void hostsThatFloodShutOutNoNewcomerThatCallsSeldom() {
+        for (long millis = 0; millis < 60_000; millis += 10) {
+            long now = TimeUnit.MILLISECONDS.toNanos(millis);
+            IntStream.rangeClosed(1, 12).filter(host -> !budget.isSpent(new Caller(host).source(), now))
+                    .forEach(host -> fail(host, now));
+            assertTrue(millis % 250 != 0 || fail(100, now), "at " + millis + " ms");
         }
-        assertFalse(fail(2, 0));
-        assertEquals(50, IntStream.range(0, 1000).filter(i -> fail(2, TimeUnit.SECONDS.toNanos(1))).count());
+    }
+
+    @Test
+    void aKnownHostsBurstGetsItsTurnsAsThoseBeforeSucceed() {
+        assertTrue(succeed(1));
+        List<Caller> burst = IntStream.range(0, 2000).mapToObj(i -> new Caller(1)).toList();
+        burst.forEach(caller -> assertTrue(budget.reserve(caller, 0, TimeUnit.SECONDS.toNanos(4)) >= 0));
+        assertTrue(budget.waitNanos(burst.get(HandshakeBudget.BURST), 0) > 0);
+        for (Caller caller : burst) {
+            assertEquals(0, budget.waitNanos(caller, 0));
+            budget.start(caller);
+            budget.succeeded(caller);
+        }
     }
 
     @Test
     void thoseWhoWillWaitGetTurnsAtTheRateUntilTheirPatienceEnds() {
-        IntStream.range(0, HandshakeBudget.BURST).forEach(i -> fail(1, 0));
+        IntStream.range(0, 16 + HandshakeBudget.BURST).forEach(i -> fail(1, 0));
         long patience = TimeUnit.MILLISECONDS.toNanos(60);
         assertEquals(List.of(20_000_000L, 40_000_000L, 60_000_000L, HandshakeBudget.REFUSED),
                 IntStream.range(0, 4).mapToObj(i -> budget.reserve(new Caller(1), 0, patience)).toList());

@@ -40,6 +40,7 @@ public final class NodeRunCommand extends HawserCommand {
         NodeThreads threads = configs.size() == 1
                 ? NodeThreads.forOneNode(configs.getFirst().networkThreads(), configs.getFirst().failureTimeout())
                 : NodeThreads.shared(configs.size());
+        var _ = threads.death().thenAccept(this::halt);
         // It runs after a signal and after a failure alike. The pid files stay locked until the process has gone.
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopNodes));
         for (int i = 0; i < configs.size(); i++) {
@@ -47,6 +48,15 @@ public final class NodeRunCommand extends HawserCommand {
             pidFiles.get(i).markListening();
         }
         awaitEnd();
+    }
+
+    /** An orderly stop would wait for the dead thread, and nodes bear a kill at any time. */
+    private void halt(String cause) {
+        try {
+            terminal().note("hawser: one of the node's threads has died (" + cause + "), so it stops; start it again");
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     /** One node's end is the process's, except that a node's removal leaves the others running. */

@@ -132,6 +132,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void accept(HttpObject part) {
+        if (!known && part.decoderResult().isFailure()) {
+            recognise(Payer.STRANGERS);
+        }
         if (part.decoderResult().cause() instanceof TooLongFrameException) {
             throw Problem.of(ErrorCode.TOO_LARGE,
                     "the request line and the headers may each take " + HttpLimits.HEAD_BYTES

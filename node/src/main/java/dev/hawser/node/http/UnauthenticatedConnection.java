@@ -22,6 +22,8 @@ import java.util.function.Supplier;
  */
 final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter implements HandshakeBudget.Waiter {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    /** Handshakes that succeed meanwhile bring a turn forward. */
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** The pipeline events that say what a request's head has shown. */
     enum Shown {
@@ -56,14 +58,28 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
         if (early.size() > 1) {
             return;
         }
-        long wait = budget.reserve(this, context.executor().ticker().nanoTime(), PATIENCE_NANOS);
-        if (wait == HandshakeBudget.REFUSED) {
+        long now = context.executor().ticker().nanoTime();
+        if (budget.reserve(this, now, PATIENCE_NANOS) == HandshakeBudget.REFUSED) {
             refuse(Refusal.HANDSHAKE_RATE);
-        } else if (wait == 0) {
+        } else {
+            awaitTurn(context, now + PATIENCE_NANOS);
+        }
+    }
+
+    private void awaitTurn(ChannelHandlerContext context, long deadline) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        long now = context.executor().ticker().nanoTime();
+        long wait = budget.waitNanos(this, now);
+        if (wait == 0) {
             shakeHands(context);
+        } else if (now - deadline >= 0) {
+            refuse(Refusal.HANDSHAKE_RATE);
         } else {
             valve(context).listen(false);
-            var _ = context.executor().schedule(() -> shakeHands(context), wait, TimeUnit.NANOSECONDS);
+            var _ = context.executor().schedule(() -> awaitTurn(context, deadline), Math.min(wait, LOOK_NANOS),
+                    TimeUnit.NANOSECONDS);
         }
     }
 
@@ -72,16 +88,14 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
     }
 
     private void shakeHands(ChannelHandlerContext context) {
-        if (channel.isOpen()) {
-            budget.start(this);
-            shaking = true;
-            context.pipeline().addAfter(context.name(), null, tls.get());
-            valve(context).listen(true);
-            List<Object> first = List.copyOf(early);
-            early.clear();
-            first.forEach(context::fireChannelRead);
-            context.fireChannelReadComplete();
-        }
+        budget.start(this);
+        shaking = true;
+        context.pipeline().addAfter(context.name(), null, tls.get());
+        valve(context).listen(true);
+        List<Object> first = List.copyOf(early);
+        early.clear();
+        first.forEach(context::fireChannelRead);
+        context.fireChannelReadComplete();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -44,6 +45,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService keys = pool("hawser-keys", 1);
     private final CpuMeter cpuMeter;
     private final PauseMeter pauseMeter;
+    private volatile boolean closed;
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
     private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes, Duration failureTimeout,
@@ -80,6 +82,19 @@ public final class NodeThreads implements AutoCloseable {
     public static NodeThreads shared(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
         return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes, Duration.ZERO, List.of());
+    }
+
+    /** Completes with the cause if an event loop ends before {@link #close}, which leaves its sockets deaf for good. */
+    public CompletableFuture<String> death() {
+        CompletableFuture<String> death = new CompletableFuture<>();
+        for (EventLoopGroup group : List.of(engines, network, links, heartbeats)) {
+            group.forEach(loop -> loop.terminationFuture().addListener(end -> {
+                if (!closed) {
+                    death.complete(String.valueOf(end.cause()));
+                }
+            }));
+        }
+        return death;
     }
 
     /** For clients' sockets, and all handshakes. Nothing that runs here may block. */
@@ -143,6 +158,7 @@ public final class NodeThreads implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         // A store that hangs must not keep the node from stopping.
         Stream.of(archiveWork, archiveReads).forEach(ExecutorService::shutdownNow);
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);

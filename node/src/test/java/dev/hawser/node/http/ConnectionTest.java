@@ -195,12 +195,23 @@ class ConnectionTest implements Backend {
         HandshakeBudget budget = new HandshakeBudget();
         HandshakeBudget.Waiter earlier = new UnauthenticatedConnection(new EmbeddedChannel(),
                 InetAddress.ofLiteral("192.0.2.1"), budget, ChannelInboundHandlerAdapter::new, refusals::add);
-        // At 50 a second, these take the burst and the next five seconds.
-        IntStream.range(0, 506).forEach(_ -> budget.reserve(earlier, now, Long.MAX_VALUE));
-        EmbeddedChannel channel = arrive(budget, 2);
+        // At 50 a second, these take its own 16, the burst and the next five seconds.
+        IntStream.range(0, 16 + 506).forEach(_ -> budget.reserve(earlier, now, Long.MAX_VALUE));
+        EmbeddedChannel channel = arrive(budget, 1);
         assertEquals("", exchange(channel, get("/healthz")));
         assertFalse(channel.isOpen());
         assertEquals(List.of(Refusal.HANDSHAKE_RATE), refusals);
+        assertTrue(exchange(arrive(budget, 2), get("/healthz")).startsWith("HTTP/1.1 200"));
+    }
+
+    @Test
+    void aRequestThatCannotBeReadCostsItsProxyNoMoreThanAnother() {
+        HandshakeBudget budget = new HandshakeBudget();
+        assertTrue(exchange(arrive(budget, 1), get("/healthz")).startsWith("HTTP/1.1 200"));
+        for (int call = 0; call < 1000; call++) {
+            String out = exchange(arrive(budget, 1), "GET / HTTP/1.1\r\n" + "A: b\r\n".repeat(110) + "\r\n");
+            assertTrue(out.startsWith("HTTP/1.1 413"), call + ": " + out);
+        }
     }
 
     /** Each call is a new connection from the proxy's address, and each caller waits for its answer. */

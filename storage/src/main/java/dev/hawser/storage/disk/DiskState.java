@@ -63,7 +63,10 @@ public final class DiskState {
     }
 
     public void fail(Throwable cause) {
-        if (cause instanceof IOException || cause instanceof UncheckedIOException) {
+        if (String.valueOf(cause.getMessage()).contains("Too many open files")) {
+            // Nothing reached the disk, so its cache still tells the truth.
+            failUntilReopened("the store in " + disk + " could open no more files; raise the limit (`ulimit -n`)");
+        } else if (cause instanceof IOException || cause instanceof UncheckedIOException) {
             fail(new Failure("a write to " + disk + " failed (" + cause + "); check the disk, then restart the node",
                     false));
         } else {

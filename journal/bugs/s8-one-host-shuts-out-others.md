@@ -1,0 +1,19 @@
+# S8: one host with no key shut out other callers
+
+**Found by** a model tester of a messy network.
+
+| Script | Showed as | Cause | Fix | Test |
+|---|---|---|---|---|
+| `noise-shuts-out-new-callers` | 300 junk connections a second from one host cut off new callers and health checks. | All hosts that had never shown a key shared one allowance. | Hosts that try often, refused tries included, share one, and those that call seldom another. | `HandshakeBudgetTest.hostsThatFloodShutOutNoNewcomerThatCallsSeldom` |
+| `keyless-requests-take-down-the-proxy` | Requests with 110 headers made nginx fail every tenant. | A head that did not decode cost the proxy a whole failed handshake. | It costs a tenth, as any request does. | `ConnectionTest.aRequestThatCannotBeReadCostsItsProxyNoMoreThanAnother` |
+| `burst-of-valid-connections-is-refused` | 290 of a known host's 800 connections were hung up on. | A turn, or a refusal, was fixed as if every earlier handshake would fail. | Refunds bring turns forward, and a known host is refused at once only if its turn is too far off even so. | `HandshakeBudgetTest.aKnownHostsBurstGetsItsTurnsAsThoseBeforeSucceed` |
+
+**Rejected.** An allowance for each stranger has no bound in all, and a common ceiling above it is reached by a few flooding hosts. Charging a known host only a tenth at first
+would have let thousands of its handshakes run at once, and evict each other.
+
+**Replaced tests.** Two tests asserted that one stranger's failures refuse another. They now assert that they refuse that stranger, at the same rate.
+
+**Cost.** Strangers may cost a port 100 failed handshakes a second, not 50.
+
+**Left.** Before a handshake, only its address tells a caller from noise. So ten or more addresses that each stay under five tries a second still compete with hosts that have never connected.
+A proxy is one host: more than 500 bad requests a second through it still delay its other callers.
