@@ -8,6 +8,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Vote;
@@ -15,6 +16,7 @@ import dev.hawser.protocol.trust.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for what may follow what in a log: who may seal, how a term opens, and how a configuration may change. */
@@ -41,8 +43,10 @@ final class AppendRules {
             } else if (batch.seal().node() != controlEntry.proof().ballot().candidate()) {
                 return Rejection.NOT_LEADER;
             }
-            return activeConfiguration.configuration().honours(batch.seal())
-                    ? checkOpening(activeConfiguration.configuration(), before, controlEntry)
+            Configuration electors = electors(activeConfiguration.configuration(), controlEntry.proof().ballot(),
+                    membership);
+            return electors.honours(batch.seal())
+                    ? checkOpening(electors, before, controlEntry)
                     : Rejection.RETIRED_KEY;
         }
         Rejection rejection = checkSealer(activeConfiguration, batch.seal());
@@ -95,6 +99,27 @@ final class AppendRules {
         boolean retired = proof.votes().stream().map(Vote::seal)
                 .anyMatch(seal -> committed.member(seal.node()) != null && !committed.honours(seal));
         return retired ? Rejection.RETIRED_KEY : null;
+    }
+
+    /** Who elects on a ballot, for a log whose newest configuration is {@code last}. */
+    static Configuration electors(Configuration last, Ballot ballot, Membership membership) {
+        return electors(last, ballot.shard(),
+                Math.min(ballot.electorate().generation(), membership.settledGeneration(ballot.shard())), membership);
+    }
+
+    /**
+     * A log from before a settled generation is elected on by that generation, in which nobody has a seat. So it takes everyone
+     * or a vouched majority. One of those holds the move, and refuses, unless a majority of their disks are lost.
+     */
+    static Configuration electors(Configuration last, int shard, int settled, Membership membership) {
+        if (settled <= last.generation()) {
+            return last;
+        }
+        List<Integer> voters = Objects.requireNonNull(membership.voters(shard, settled));
+        return new Configuration(settled, voters, settled, voters, false, voters.stream().map(node -> {
+            Configuration.Member earlier = last.member(node);
+            return new Configuration.Member(node, 0, earlier == null ? 0 : earlier.keyFloor());
+        }).toList());
     }
 
     /** The configuration of a term's first entry: the incarnations that elected the leader take their seats. */

@@ -32,7 +32,7 @@ final class Candidate {
 
     private Ballot preBallot() {
         return new Ballot(replica.shard, replica.term() + 1, true, host.self(), replica.incarnation().incarnationId(),
-                replica.log.last(), replica.log.configuration().electorate());
+                replica.log.last(), replica.electors().electorate());
     }
 
     /** Whether this is still asking for pre-votes as a new campaign would, so that those on their way can count. */
@@ -46,12 +46,12 @@ final class Candidate {
     }
 
     void count(Ballot voted, Vote vote) {
-        if (!voted.equals(ballot)
+        if (!voted.equals(ballot) || !ballot.electorate().equals(replica.electors().electorate())
                 || !(replica.role() instanceof Follower follower && follower.electionTimer.runs(this))) {
             return;
         }
         votes.put(vote.seal().node(), vote);
-        List<Vote> electing = replica.quorum().electing(votes.values(), host.peers());
+        List<Vote> electing = replica.electionQuorum().electing(votes.values(), host.peers());
         if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
         }
@@ -76,7 +76,7 @@ final class Candidate {
      * same log have the same configuration, so they agree on which goes on, whatever each thinks of the other's health.
      */
     boolean givesWayTo(Ballot rival) {
-        Configuration configuration = replica.log.configuration();
+        Configuration configuration = replica.electors();
         List<Integer> order = Configuration.nodesOf(configuration.voters(), configuration.incoming());
         return ballot.preVote() && (!rival.last().equals(ballot.last())
                 || order.indexOf(rival.candidate()) < order.indexOf(host.self()));
@@ -95,20 +95,21 @@ final class Candidate {
         }
         Peers peers = host.peers();
         IntPredicate undecided = node -> !votes.containsKey(node) && !refusals.containsKey(node) && peers.healthy(node);
-        return !replica.isMajority(undecided.or(this::hasVoteThatCounts))
+        return !replica.electionQuorum().isMajority(undecided.or(this::hasVoteThatCounts))
                 && refusals.values().stream().filter(rival -> rival != 0 && peers.healthy(rival)).noneMatch(
-                        rival -> replica.isMajority(undecided.or(node -> rival.equals(refusals.get(node)))));
+                        rival -> replica.electionQuorum()
+                                .isMajority(undecided.or(node -> rival.equals(refusals.get(node)))));
     }
 
     private boolean hasVoteThatCounts(int node) {
         Vote vote = votes.get(node);
-        Configuration.Member member = replica.log.configuration().member(node);
+        Configuration.Member member = replica.electors().member(node);
         return vote != null && member != null && Quorum.counts(member, vote.incarnation(), host.peers());
     }
 
     private void voteRequest(@Nullable ElectionCertificate basis) {
         ControlEntry newest = replica.log.activeConfiguration().control();
-        Configuration configuration = replica.log.configuration();
+        Configuration configuration = replica.electors();
         Message voteRequest = new Message.VoteRequest(replica.shard, ballot, replica.log.tip(),
                 newest == null ? null : newest.proof(), basis,
                 replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED

@@ -227,7 +227,7 @@ final class ElectionTimer {
 
     private boolean couldWin() {
         Peers peers = host.peers();
-        Quorum quorum = replica.quorum();
+        Quorum quorum = replica.electionQuorum();
         return mayLead() && peers.healthy(host.self())
                 && quorum.isMajority(peers::healthy) && (isRecovered() || quorum.isEveryone(peers::reachable))
                 && Witnesses.of(replica).stream().allMatch(peers::reachable);
@@ -235,8 +235,11 @@ final class ElectionTimer {
 
     /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
     private boolean mayLead() {
-        Configuration configuration = replica.log.configuration();
-        return configuration.isVoter(host.self()) && !replica.isSuperseded() && !Witnesses.areListenedFor(replica)
+        if (replica.isSuperseded() && !(host.mayResume() && !replica.hardState().lostData())) {
+            return false;
+        }
+        Configuration configuration = replica.electors();
+        return configuration.isVoter(host.self()) && !Witnesses.areListenedFor(replica)
                 && host.keyRank() >= Objects.requireNonNull(configuration.member(host.self())).keyFloor();
     }
 

@@ -132,7 +132,7 @@ final class Follower implements Role {
             return onAppend(from, List.of(run.batch()));
         }
         Rejection rejection = AppendRules.checkSealer(log.activeConfiguration(), run.seal());
-        if (rejection != null) {
+        if (rejection != null && !needsNoSealer(run.end())) {
             return rejection;
         }
         if (admits(true, false)) {
@@ -218,7 +218,9 @@ final class Follower implements Role {
         }
         if (first.index() <= log.lastIndex()) {
             Rejection conflict = checkReplacement(from, batches, split == null ? before.index() : split.cutAfter());
-            conflict = conflict == null && split != null ? split.checkSealer(log) : conflict;
+            conflict = conflict == null && split != null && !needsNoSealer(split.batches().getFirst().end())
+                    ? split.checkSealer(log)
+                    : conflict;
             if (conflict != null) {
                 return conflict;
             }
@@ -229,7 +231,7 @@ final class Follower implements Role {
                 return Rejection.NOT_LEADER;
             }
             Rejection rejection = AppendRules.check(activeConfiguration, before, batch, host.membership());
-            if (rejection != null) {
+            if (rejection != null && !needsNoSealer(batch.end())) {
                 return rejection;
             }
             if (batch.first().body() instanceof ControlEntry controlEntry) {
@@ -238,6 +240,11 @@ final class Follower implements Role {
             before = batch.last().position();
         }
         return null;
+    }
+
+    /** See {@link LogResets#refill}. */
+    private boolean needsNoSealer(LogPosition end) {
+        return end.term() < replica.term() && host.membership().hasApplied(replica.shard, end);
     }
 
     /** Entries give way only to a chain that reaches a later term than theirs: its election proves them uncommitted. */

@@ -72,10 +72,13 @@ public interface Host {
     /** Whether every node of the cluster knows a {@link Message.VoteRefusal}. */
     boolean mayRefuseAloud();
 
+    /** Whether every node of the cluster takes a term that a settled generation has opened on a log from before it. */
+    boolean mayResume();
+
     /** {@link Configuration#hasFewVoters}, by the cluster's setting. */
     boolean areFew(Configuration configuration);
 
-    /** Whether this node has had the time since it started to hear that its disk is old, and nothing says that it is. */
+    /** Whether this node has listened, as long as this replica needs, for a sign that its disk is old, and has heard none. */
     boolean hasListened(Replica replica);
 
     /** Whether there is disk space for entries. */

@@ -102,7 +102,8 @@ final class Leader implements Role {
             passOver.review();
             boolean opening = head.term() < replica.term();
             Configuration configuration = opening
-                    ? AppendRules.opening(log.configuration(), proof.votes())
+                    ? AppendRules.opening(AppendRules.electors(log.configuration(), proof.ballot(), host.membership()),
+                            proof.votes())
                     : schedule.next();
             boolean changes = opening || !configuration.equals(log.configuration());
             if (takeCertificate() || changes) {

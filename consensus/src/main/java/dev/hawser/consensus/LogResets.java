@@ -3,6 +3,8 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Configuration;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,22 @@ public final class LogResets {
     static void stopCounting(Replica replica) {
         replica.save(replica.hardState().withLostData(true));
         replica.incarnationState().startOver();
+    }
+
+    /** For a leader that has found that its log must be reset first. */
+    public static void resign(Replica replica) {
+        ((Leader) replica.role()).resign(0);
+    }
+
+    /** Adds an entry that the directory's copy has applied to a log that has lost it, under this node's own seal. */
+    public static void refill(Replica replica, SealedBatch batch) {
+        Invariant.check(replica.host.membership().hasApplied(replica.shard, batch.end())
+                && batch.first().follows(replica.log.last()), "only the directory's next applied entry is put back");
+        if (batch.first().body() instanceof ControlEntry control && batch.first().term() > replica.term()) {
+            Roles.learnedOfTerm(replica, control.proof());
+        }
+        replica.append(batch);
+        replica.commit(batch.end().index());
     }
 
     /** Whether the replica lacks a position that is proved to be committed, and could start its log there. */

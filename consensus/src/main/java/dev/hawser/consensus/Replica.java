@@ -484,6 +484,16 @@ public final class Replica {
         return log.configuration().generation() < host.membership().settledGeneration(shard);
     }
 
+    /** Those who would elect this replica. */
+    public Configuration electors() {
+        return AppendRules.electors(log.configuration(), shard, host.membership().settledGeneration(shard),
+                host.membership());
+    }
+
+    Quorum electionQuorum() {
+        return isSuperseded() ? new Quorum(electors()) : quorum();
+    }
+
     public int shard() {
         return shard;
     }

@@ -26,6 +26,9 @@ final class StepDown {
     }
 
     boolean isOver() {
+        if (replica.isSuperseded() && replica.log.lastTerm() < replica.term()) {
+            return false; // The next flush writes its members.
+        }
         if (waiting == replica.reachesMajority()) {
             waiting = !waiting;
             waitingSince = host.now();

@@ -78,8 +78,9 @@ final class Voter {
         SignedHead theirs = voteRequest.tip();
         SignedHead mine = log.tip();
         int byKey = theirs == null || mine == null || last.term() != log.lastTerm()
-                ? 0
-                : Long.compare(theirs.seal().signer().rank(), mine.seal().signer().rank());
+                || theirs.seal().node() != mine.seal().node()
+                        ? 0
+                        : Long.compare(theirs.seal().signer().rank(), mine.seal().signer().rank());
         return byKey == 0 ? last.isAtLeast(log.last()) : byKey > 0;
     }
 

@@ -18,14 +18,17 @@ import java.util.stream.IntStream;
 public final class Witnesses {
     private Witnesses() {}
 
+    private static boolean mayBeOld(Replica replica) {
+        return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0;
+    }
+
     private static boolean areNeeded(Replica replica) {
-        return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0
-                && replica.host.areFew(replica.log.configuration());
+        return mayBeOld(replica) && replica.host.areFew(replica.electors());
     }
 
     /** Whether the replica may not stand yet, since its node is still listening. */
     public static boolean areListenedFor(Replica replica) {
-        return areNeeded(replica) && !replica.host.hasListened(replica);
+        return mayBeOld(replica) && !replica.host.hasListened(replica);
     }
 
     /** The nodes, besides the voters, whose pre-votes the replica needs. */
@@ -34,7 +37,7 @@ public final class Witnesses {
             return List.of();
         }
         Membership membership = replica.host.membership();
-        Configuration configuration = replica.log.configuration();
+        Configuration configuration = replica.electors();
         return IntStream.rangeClosed(configuration.generation() + 1, membership.orderedGeneration(replica.shard))
                 .boxed().flatMap(later -> Objects.requireNonNull(membership.voters(replica.shard, later)).stream())
                 .distinct()

@@ -268,6 +268,11 @@ public final class Directory implements Membership {
     }
 
     @Override
+    public boolean hasApplied(int shard, LogPosition entry) {
+        return shard == Shards.DIRECTORY && entry.equals(position(entry.index()));
+    }
+
+    @Override
     public int shardCount() {
         return genesis.shardCount();
     }

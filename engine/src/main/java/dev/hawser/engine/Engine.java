@@ -123,7 +123,8 @@ public final class Engine {
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
                 archiver, rollCalls);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, sync, directoryReporter, copyMeter);
+        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, sync, directoryWriter, directoryReporter,
+                copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
         secondAt = loop.now();
         store.paceWith(new StorePacer(loop));

@@ -7,6 +7,7 @@ import dev.hawser.engine.NodeReport.Rejected;
 import dev.hawser.engine.NodeReport.ReplicaReport;
 import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
+import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
@@ -14,13 +15,14 @@ import dev.hawser.engine.replicas.CopyMeter;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Comparator;
 import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
 record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, RequestHandler requestHandler,
-        DirectorySync sync, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
+        DirectorySync sync, DirectoryWriter directoryWriter, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
     NodeReport report(long boot, long keyRank) {
         List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
@@ -40,7 +42,8 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
         Replica replica = shard.replica;
         RaftLog log = replica.log();
         boolean writable = replica.takesProposals() && DiskSpace.allowsCommits(replica)
-                && DiskSpace.hasRoom(replica, loop.self());
+                && DiskSpace.hasRoom(replica, loop.self())
+                && (shard.id != Shards.DIRECTORY || directoryWriter.isPublishing(replica));
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
                 replica.incarnation().recoveryStatus(), writable, log.committedConfiguration(), log.committed(),
                 log.last().index(), shard.committed() - shard.firstCommit,

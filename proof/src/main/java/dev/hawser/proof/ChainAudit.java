@@ -90,13 +90,18 @@ final class ChainAudit {
         if (batch.first().body() instanceof ControlEntry controlEntry) {
             acceptControl(controlEntry, before);
             next = controlEntry.configuration();
-            configuration = membership.opensEra(shard, last) ? next : configuration;
+            // After a restore, or the loss of a whole move, the members before the entry are not those who made it.
+            boolean resumes = controlEntry.proof().ballot().electorate().generation() > configuration.generation()
+                    && last.term() != before.term();
+            configuration = resumes || membership.opensEra(shard, last) ? next : configuration;
         } else {
             require(last.term() == before.term(), first, "its term was never opened");
         }
-        require(batch.seal().node() == leader, first,
+        boolean applied = membership.hasApplied(shard, last);
+        require(applied || batch.seal().node() == leader, first,
                 sealed + " is by node " + batch.seal().node() + ", and node " + leader + " led that term");
-        require(configuration.honours(batch.seal()), first, sealed + " is by a key that was retired before it");
+        require(applied || configuration.honours(batch.seal()), first,
+                sealed + " is by a key that was retired before it");
         configuration = next;
         confirmed = signers.isRetired(batch.seal()) ? confirmed : last.index();
     }

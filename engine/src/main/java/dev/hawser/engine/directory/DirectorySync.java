@@ -8,8 +8,11 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +58,23 @@ public final class DirectorySync {
     /** The stored deltas after the base are verified again, like any others. What is missing after a bad one comes from peers. */
     public void replay() {
         int first = loop.directory.version() == 0 ? 0 : DirectoryStart.noteAfter(loop.directory, loop.store);
+        // A node that once started from a base has stored the deltas before it later than some after it.
+        Queue<StoredDeltas.Note> early = new PriorityQueue<>(Comparator.comparingLong(StoredDeltas.Note::first));
         for (int note = Math.max(0, first); note < loop.store.directoryRecordCount(); note++) {
-            Delta delta = stored.read(note);
-            if (delta != null && loop.directory.apply(delta).advanced()) {
-                stored.found(note, delta);
-                bases.onDelta();
+            replay(note, early);
+            while (!early.isEmpty() && early.peek().first() <= loop.directory.version() + 1) {
+                replay(early.remove().number(), early);
             }
+        }
+    }
+
+    private void replay(int note, Queue<StoredDeltas.Note> early) {
+        Delta delta = stored.read(note);
+        if (delta != null && delta.entries().getFirst().index() > loop.directory.version() + 1) {
+            early.add(new StoredDeltas.Note(note, delta.entries().getFirst().index()));
+        } else if (delta != null && loop.directory.apply(delta).advanced()) {
+            stored.found(note, delta);
+            bases.onDelta();
         }
     }
 

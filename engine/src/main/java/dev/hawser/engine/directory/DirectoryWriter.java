@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Endorsements;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.liveness.Heartbeat;
@@ -52,6 +53,7 @@ public final class DirectoryWriter {
     private final ReportRoutes routes;
     private final Endorsements endorsements;
     private final KeyReports keyReports;
+    private final LogRefill refill;
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
@@ -63,6 +65,8 @@ public final class DirectoryWriter {
     private long reportsAppendedAt;
     private int awaitedGeneration;
     private long awaitedSince;
+    /** When this node last published a delta, or had none to publish. */
+    private long publishedAt;
 
     public DirectoryWriter(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
         this.loop = loop;
@@ -72,6 +76,8 @@ public final class DirectoryWriter {
         routes = new ReportRoutes(loop, shards);
         endorsements = new Endorsements(loop.directory);
         keyReports = new KeyReports(loop);
+        refill = new LogRefill(loop, flusher, shards, sync);
+        publishedAt = loop.now();
         reportsAppendedAt = loop.now() - settlingNanos();
     }
 
@@ -190,8 +196,10 @@ public final class DirectoryWriter {
     public void publish() {
         HostedShard shard = shards.get(Shards.DIRECTORY);
         long after = loop.directory.version();
-        if (publishing || shard == null || !shard.replica.leads() || shard.committed() <= after
-                || awaitsHandover(shard)) {
+        if (shard == null || refill.review(shard) || !shard.replica.leads() || shard.committed() <= after) {
+            publishedAt = loop.now();
+            return;
+        } else if (publishing || awaitsHandover(shard)) {
             return;
         }
         publishing = true;
@@ -204,10 +212,17 @@ public final class DirectoryWriter {
             shard.replica.checkpoint(entries.getLast().position(), checkpoint -> loop.later(() -> {
                 publishing = false;
                 if (checkpoint != null && sync.accept(List.of(new Delta(entries, checkpoint))) == null) {
+                    publishedAt = loop.now();
                     publish();
                 }
             }));
         });
+    }
+
+    /** At the directory's leader, whether what its log commits can come into force. */
+    public boolean isPublishing(Replica leader) {
+        return leader.log().holds(loop.directory.position())
+                && loop.now() - publishedAt < 2 * loop.timeouts.stragglers();
     }
 
     /**

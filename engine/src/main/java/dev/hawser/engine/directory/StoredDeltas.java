@@ -3,9 +3,13 @@ package dev.hawser.engine.directory;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Delta;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -49,6 +53,21 @@ final class StoredDeltas {
     /** The encoding of the delta that ends there, or null if it is damaged. It may wait for the disk. */
     byte @Nullable [] encoded(long end) {
         return loop.store.directoryRecord(Objects.requireNonNull(notes.get(end)).number);
+    }
+
+    /** The entries from the first on, as far as there is no gap. It waits for the disk. */
+    List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>();
+        for (Note note : notes.values()) {
+            Delta delta = read(note.number);
+            for (Entry entry : delta == null ? List.<Entry>of() : delta.entries()) {
+                if (entry.index() == entries.size() + 1
+                        && loop.directory.hasApplied(Shards.DIRECTORY, entry.position())) {
+                    entries.add(entry);
+                }
+            }
+        }
+        return entries;
     }
 
     /** Null if it is damaged. It may wait for the disk. */

@@ -35,10 +35,16 @@ public final class OldCopies {
             listening = true;
             listeningSince = loop.platform.awakeNanos();
         }
+        boolean waited = loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS;
+        boolean isDirectory = replica.shard() == Shards.DIRECTORY;
+        if (!areFew(replica.electors())) {
+            // When every disk has been put back, another node's may have more of the directory than its members' do.
+            return !isDirectory || waited || (dissenters() == 0
+                    && loop.directory.peersOf(loop.self()).keySet().stream().allMatch(failureDetector::reachable));
+        }
         // The directory's own log can make the deltas that lead to the pin again.
-        boolean pinned = loop.directory.hasReachedPin()
-                || (replica.shard() == Shards.DIRECTORY && replica.log().holds(loop.directory.pinned()));
-        return loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS && pinned && dissenters() == 0;
+        return waited && dissenters() == 0
+                && (loop.directory.hasReachedPin() || (isDirectory && replica.log().holds(loop.directory.pinned())));
     }
 
     /** Whether the replica's voters are few, and half of this node's peers have a directory that its own does not hold. */

@@ -27,13 +27,13 @@ public final class ReplicaDiagnosis {
         if (Witnesses.areListenedFor(replica)) {
             return name + " waits to hear whether this node's disk is an old copy";
         }
-        Configuration configuration = replica.log().configuration();
+        Configuration configuration = replica.electors();
         String missing = Stream.concat(configuration.members().stream().map(Configuration.Member::node)
                 .filter(configuration::isVoter), Witnesses.of(replica).stream())
                 .filter(node -> !failureDetector.reachable(node))
                 .map(node -> "node " + node)
                 .collect(Collectors.joining(", "));
-        if (!replica.reachesMajority()) {
+        if (!replica.isSuperseded() && !replica.reachesMajority()) {
             return name + " has no majority here: cannot reach " + missing;
         }
         if (!missing.isEmpty() && recoveryStatus != RecoveryStatus.RECOVERED) {

@@ -244,6 +244,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean mayResume() {
+        return loop.directory.level() >= Build.THIRD_LEVEL;
+    }
+
+    @Override
     public boolean areFew(Configuration configuration) {
         return oldCopies.areFew(configuration);
     }

@@ -20,6 +20,9 @@ record RightfulSealer(int node, long leastRank) {
 
     /** For a peer's copy of the entry at {@code index}. It may wait for the disk, and throw {@link DamagedException}. */
     static RightfulSealer of(Loop loop, SealedBatch copy, long index) {
+        if (loop.directory.hasApplied(copy.shard(), copy.end())) {
+            return new RightfulSealer(copy.seal().node(), 0);
+        }
         Entry opening = openingOf(loop.store, copy);
         if (opening == null || !(opening.body() instanceof ControlEntry control)) {
             return UNKNOWN;

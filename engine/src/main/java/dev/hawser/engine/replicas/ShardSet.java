@@ -20,6 +20,7 @@ import dev.hawser.storage.Store;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
@@ -110,6 +111,13 @@ public final class ShardSet implements ShardsView {
     void replaceWithEmpty(HostedShard shard) {
         drop(shard);
         reconcile(List.of(shard.id));
+    }
+
+    /** For a replica that is to be given its log again. It keeps its term and vote, and gives up its seat. */
+    public HostedShard replaceLog(HostedShard shard) {
+        drop(shard);
+        addEmpty(shard.id, shard.replica.hardState(), loop.platform.random().nextLong());
+        return Objects.requireNonNull(get(shard.id));
     }
 
     private void addEmpty(int id, HardState hardState, long incarnationId) {
@@ -209,6 +217,9 @@ public final class ShardSet implements ShardsView {
 
     void leadershipChanged(int id, boolean leads) {
         led.set(Shards.ordinal(id), leads);
+        if (leads && id == Shards.DIRECTORY) {
+            loop.later(this::directoryCommitted);
+        }
     }
 
     /** A copy that is safe to hand to another thread. */

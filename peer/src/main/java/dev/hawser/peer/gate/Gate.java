@@ -401,7 +401,8 @@ public final class Gate {
         boolean borneOut = signedHead.header().shard() == voteRequest.shard()
                 && signedHead.header().position(membership.cluster()).equals(last)
                 && provesLeader(headTerm, last.term())
-                && headTerm.ballot().candidate() == signedHead.seal().node()
+                && (headTerm.ballot().candidate() == signedHead.seal().node()
+                        || membership.hasApplied(voteRequest.shard(), last))
                 && proofs.verifies(signedHead.seal(), last.hash());
         return borneOut ? checkProof(voteRequest.shard(), headTerm) : Rejection.UNPROVEN_POSITION;
     }

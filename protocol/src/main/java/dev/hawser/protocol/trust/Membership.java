@@ -56,6 +56,12 @@ public interface Membership {
         return false;
     }
 
+    /**
+     * Whether this is an entry of the directory that the copy has applied. Its checkpoint has proved it, so its seal may be
+     * that of any member which has put it back in a log that had lost it.
+     */
+    boolean hasApplied(int shard, LogPosition position);
+
     /** False if the tenant is known and has another id, or keeps that stream on another shard. */
     boolean belongs(int shard, Id128 tenantId, String tenant, String stream);
 

@@ -1,8 +1,10 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.Watcher;
@@ -61,6 +63,11 @@ public abstract class Check implements Watcher {
         Token token = Token.decode(text, world.cluster(), tenant(tenant).id());
         History.Fact fact = token == null ? null : history.fact(token.position().hash());
         return fact != null && history.isCommitted(fact) ? fact : null;
+    }
+
+    /** Once a majority's disks are lost, any member may seal again an entry of the directory that it has applied. */
+    final boolean isPutBack(Boot boot, SealedBatch batch) {
+        return history.hasAcceptedLoss() && boot.engine().directory().hasApplied(batch.shard(), batch.end());
     }
 
     /** Counted here afresh, so that a mistake in the product's quorums cannot hide itself. */

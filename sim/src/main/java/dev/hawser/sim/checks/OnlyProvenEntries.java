@@ -36,7 +36,7 @@ final class OnlyProvenEntries extends Check {
     @Override
     public void repaired(Boot boot, SealedBatch batch) {
         History.Fact known = history.fact(batch.last().hash());
-        require(known == null || (known.seal.signer().equals(batch.seal().signer())
+        require(known == null || isPutBack(boot, batch) || (known.seal.signer().equals(batch.seal().signer())
                 && Arrays.equals(known.seal.signature(), batch.seal().signature())
                 && known.seal.path().equals(batch.seal().path())),
                 () -> boot + " stores " + known + " under a seal that its leader never made");

@@ -70,6 +70,7 @@ public final class History {
     private final Map<Machine, Set<Hash>> excused = new HashMap<>();
     private final Map<Machine, Set<Peer>> exposures = new HashMap<>();
     private Directory directory;
+    private boolean acceptedLoss;
 
     History(World world, Genesis genesis) {
         this.world = world;
@@ -159,6 +160,18 @@ public final class History {
 
     private boolean isForged(LogPosition position) {
         return forgeries.contains(position.hash());
+    }
+
+    /** For a script in which a majority of a shard's disks are lost. Its entries after {@code kept} are forgotten. */
+    public void acceptLoss(int shard, long kept) {
+        acceptedLoss = true;
+        log(shard).subList((int) kept, log(shard).size()).clear();
+        streams.clear();
+        logs.forEach(log -> log.forEach(this::addEvents));
+    }
+
+    public boolean hasAcceptedLoss() {
+        return acceptedLoss;
     }
 
     /** Forgets what a restore has lost, and takes the entries that it has signed for committed. */

@@ -125,6 +125,10 @@ public final class Machine {
         markBehind();
     }
 
+    public void deleteDirectoryBase() {
+        directoryBase = null;
+    }
+
     /** Copies the disk and the bundle's part of the directory. The result puts them back, and starts nothing. */
     public Runnable copyWithBundle() {
         SimulatedDisk backup = disk.copy();

@@ -138,6 +138,10 @@ public final class World {
         watchers.remove(watcher);
     }
 
+    public void unwatchAll(Class<? extends Watcher> kind) {
+        watchers.removeIf(kind::isInstance);
+    }
+
     public void watch(Watcher watcher) {
         watchers.add(watcher);
     }

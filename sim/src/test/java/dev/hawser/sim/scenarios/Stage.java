@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -20,6 +21,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.Simulation;
+import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.hostile.Forger;
@@ -183,6 +185,11 @@ final class Stage {
     /** For a script whose right outcome is a shard that stays down. */
     void endsDown() {
         recovers = false;
+    }
+
+    /** For a script that goes past the promises. The cluster must still recover. */
+    void endChecks() {
+        world.unwatchAll(Check.class);
     }
 
     /** Skips this seed unless the timing went as the script needs. */

@@ -1,0 +1,155 @@
+package dev.hawser.sim.scenarios;
+
+import dev.hawser.api.Reply;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.checks.Check;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** The manual's recoveries, after a majority's disks are emptied or put back. Each play ends with an order and an append. */
+class LostMajorityTest {
+    private static final Shape THREE_OF_FIVE = Shape.plain(5, 3, 1);
+
+    private static List<Machine> directoryMembers(Stage s) {
+        return s.world.history.directory().topology().placement(DIRECTORY).current().stream().map(s.world::machine)
+                .toList();
+    }
+
+    private static void revokeTheKey(Stage s) {
+        s.operator.revokeCredential(s.key);
+        s.until("every node that runs has heard", () -> s.network.running().stream()
+                .allMatch(boot -> boot.engine().directory().authenticate(s.key) == null));
+        s.run(SECOND);
+    }
+
+    private static void loseAndAccept(Stage s, List<Machine> lost) {
+        lost.forEach(Machine::wipe);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        lost.forEach(node -> s.operator.vouch(node.boot(), true));
+    }
+
+    /** The last member has missed the order, or has lost its disk as well. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDirectoryGoesOnFromTheOrdersThatOtherNodesHave(boolean allAreLost) {
+        Stage.play(THREE_OF_FIVE, s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.c, s.d, s.e));
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c));
+            s.recover();
+            s.c.kill();
+            revokeTheKey(s);
+            s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
+            loseAndAccept(s, allAreLost ? List.of(s.c, s.d, s.e) : List.of(s.d, s.e));
+            s.recover();
+            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().authenticate(s.key)));
+
+            // A later member takes the entries under their new seals.
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
+        });
+    }
+
+    @Test
+    void copiesOfTwoTimesGoOnFromTheLater() {
+        Stage.play(THREE_OF_FIVE, s -> {
+            List<Machine> members = directoryMembers(s);
+            List<Runnable> putBacks = members.stream().map(Machine::copyWithBundle).toList();
+            revokeTheKey(s);
+            s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
+            s.nodes.forEach(Machine::kill);
+            putBacks.forEach(Runnable::run);
+            members.forEach(Machine::start);
+            s.run(SECOND);
+            s.nodes.forEach(Machine::start);
+            s.recover();
+            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().authenticate(s.key)));
+        });
+    }
+
+    /** The members go on from their old logs, which breaks every rule of one order, and only then hear of the rest. */
+    @Test
+    void aLogThatWentOnWithoutThoseOrdersIsMadeAgain() {
+        Stage.play(THREE_OF_FIVE, s -> {
+            List<Machine> members = directoryMembers(s);
+            List<Runnable> putBacks = members.stream().map(Machine::copyWithBundle).toList();
+            revokeTheKey(s);
+            s.recover();
+            s.endChecks();
+            s.nodes.forEach(Machine::kill);
+            putBacks.forEach(Runnable::run);
+            Stage.Dam deltas = s.dam((_, _, message) -> message instanceof Message.Cosignature);
+            members.forEach(Machine::start);
+            s.until("the members have gone on",
+                    () -> members.stream().allMatch(node -> node.boot().engine().replica(DIRECTORY).answers()));
+            s.nodes.forEach(Machine::start);
+            s.until("they have the order", () -> members.stream()
+                    .allMatch(node -> node.boot().engine().directory().authenticate(s.key) == null));
+            deltas.remove();
+        });
+    }
+
+    @Test
+    void aShardGoesOnFromACopyThatMissedAMove() {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            Machine f = s.nodes.get(5);
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.e, f));
+            s.recover();
+            Reply.Appended kept = s.commit();
+            s.settle();
+            long end = s.last(s.c).index();
+            s.c.kill();
+            s.moveAndWait(s.b, s.d, s.c);
+            s.until("A has deleted its replica", () -> s.replica(s.a) == null && s.a.boot().store().isIdle());
+            s.nodes.forEach(Machine::kill);
+            s.world.history.acceptLoss(0, end);
+            // The lost terms are used again.
+            s.endChecks();
+            Check.installAll(s.world);
+            loseAndAccept(s, List.of(s.b, s.d));
+            assertEquals(kept.version(), s.read(s.d, kept.token()).head());
+        });
+    }
+
+    @Test
+    void aNodeWhoseBaseIsOfNoUseReplaysAllThatItHasStored() {
+        Stage.play(1, THREE_OF_FIVE, s -> {
+            while (s.world.history.directory().version() <= 34) {
+                s.operator.createTenant("t" + s.world.history.directory().version(), 1, _ -> {});
+                s.recover();
+            }
+            s.run(3 * SECOND);
+            s.a.wipe();
+            s.a.start();
+            s.recover();
+            s.run(3 * SECOND);
+            s.a.kill();
+            s.a.deleteDirectoryBase();
+            assertEquals(s.world.history.directory().position(), s.a.start().engine().directory().position());
+        });
+    }
+
+    @Test
+    void aDirectoryWhoseOrdersCannotComeIntoForceIsNotWritable() {
+        Stage.play(THREE_OF_FIVE, s -> {
+            Machine leader = directoryMembers(s).stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst()
+                    .orElseThrow();
+            assertTrue(s.report(leader).replicas().getFirst().writable());
+            s.dam((_, _, message) -> message instanceof Message.Cosignature);
+            s.operator.revokeCredential(s.key);
+            s.run(8 * SECOND);
+            s.assume(leader.boot().leads(DIRECTORY));
+            assertFalse(s.report(leader).replicas().getFirst().writable());
+        });
+    }
+}
