@@ -79,7 +79,8 @@ public final class Provisioning {
     private static Outcome order(HawserClient client, Evidence evidence, long number, List<? extends Change> changes)
             throws InterruptedException {
         BearerKey key = keyOf(client);
-        SignedCommand command = new SignedCommand(new Id128(key.hash().high(), number), "", 0, List.copyOf(changes));
+        SignedCommand command = new SignedCommand(new Id128(key.hash().high(), number), "", System.currentTimeMillis(),
+                List.copyOf(changes));
         return evidence.submit(command.id(), command.sign(Hash.parse(client.cluster()), key.key()));
     }
 

@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  * that a build does not know can thus only follow a rise in level, at which that build stops.
  */
 final class DirectoryStateMachine {
+    private static final String EXPIRED = "the order reached the directory more than "
+            + SignedCommand.GOOD_FOR.toMinutes() + " minutes after it was signed; check the clocks, and give a new one";
+
     final Accounts accounts;
     final Authenticator authenticator;
     final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
@@ -68,6 +71,8 @@ final class DirectoryStateMachine {
     private volatile Eras eras = Eras.NONE;
     /** Of the entry that is being applied. */
     private long term;
+    /** A cluster may first start long after its founding, whose orders share an entry with the rise in level. */
+    private boolean ordersExpire;
 
     DirectoryStateMachine(Genesis genesis, Build build) {
         this.build = build;
@@ -155,6 +160,7 @@ final class DirectoryStateMachine {
     void apply(List<DirectoryRecord> records, Proofs proofs, LogPosition position, long timeMillis) {
         long index = position.index();
         term = position.term();
+        ordersExpire = level >= Build.THIRD_LEVEL;
         Topology before = topology;
         records.forEach(record -> apply(record, proofs, index, timeMillis));
         retirements.record(index, before, topology);
@@ -169,14 +175,15 @@ final class DirectoryStateMachine {
                 // A provisioner does not get to date its own orders.
                 outcomes.put(new Outcome(command.id(), index, order.actor(level),
                         order.byProvisioner() ? timeMillis : command.timeMillis(), order.authority(),
-                        command.summary(), accounts.nextShard(), carryOut(order, proofs, index)));
+                        command.summary(), accounts.nextShard(),
+                        ordersExpire && command.hasExpired(timeMillis) ? EXPIRED : carryOut(order, proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {
                 heads.certify(signed);
             }
         } else if (wants(record, proofs, index - 1)) {
-            TopologyEdit edit = new TopologyEdit(topology, index);
+            TopologyEdit edit = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
             if (record instanceof DirectoryRecord.Settled(Checkpoint checkpoint)) {
                 edit.settle(checkpoint.body().shard(), checkpoint.body().generation());
             } else if (record instanceof DirectoryRecord.KeyInUse(Seal seal)) {
@@ -263,7 +270,7 @@ final class DirectoryStateMachine {
             provisioners.charge(Objects.requireNonNull(order.credential()), order.bodyBytes());
         }
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
-        TopologyEdit placed = new TopologyEdit(topology, index);
+        TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
         ArchiveLocation archiveAfter = archive;
         Eras erasAfter = eras;
         try {
@@ -295,11 +302,13 @@ final class DirectoryStateMachine {
                         placed.begin(era, authority);
                         erasAfter = erasAfter.with(era);
                     }
+                    case Change.Premise c -> placed.presume(c.topology());
                     case Change.Remark _ -> {
                         // The order's outcome is its whole effect.
                     }
                 }
             }
+            placed.requireNoSeatLost();
         } catch (CommandRefusedException refusal) {
             return refusal.getMessage();
         }

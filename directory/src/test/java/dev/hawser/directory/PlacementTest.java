@@ -31,10 +31,17 @@ class PlacementTest {
     }
 
     private static void assertSound(Topology topology) {
+        assertSound(topology, false);
+    }
+
+    /** With {@code lopsided} zones, a shard may have four members, if no zone has three of them. */
+    private static void assertSound(Topology topology, boolean lopsided) {
         Spread spread = new Spread(topology);
         Set<Integer> active = topology.active().stream().map(NodeSpec::id).collect(Collectors.toSet());
         spread.sets().forEach(set -> {
-            assertEquals(Math.min(5, active.size()), Set.copyOf(set).size());
+            boolean keptSmall = lopsided && set.size() == 4
+                    && set.stream().map(node -> topology.node(node).spec().zone()).distinct().count() == 3;
+            assertEquals(keptSmall ? 4 : Math.min(5, active.size()), Set.copyOf(set).size());
             assertTrue(active.containsAll(set));
         });
         assertTrue(spread.mostInOneZone() <= zoneLimit(topology));
@@ -105,7 +112,9 @@ class PlacementTest {
             }
         }
         assertNull(cluster.run(Planner.rebalance(cluster.topology(), Set.of(), _ -> 1)));
-        assertSound(cluster.topology());
+        assertSound(cluster.topology(), cluster.topology().active().stream()
+                .collect(Collectors.groupingBy(NodeSpec::zone, Collectors.counting())).values().stream()
+                .filter(size -> size == 1).count() == 2);
         assertEquals(List.of(), Planner.rebalance(cluster.topology(), Set.of(), _ -> 1));
     }
 

@@ -14,6 +14,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
@@ -50,7 +51,11 @@ final class TestCluster {
     }
 
     TestCluster(List<NodeSpec> nodes, int shards, int setsPerNode) {
-        genesis = Genesis.create(nodes, shards, 5, setsPerNode,
+        this(nodes, shards, 5, setsPerNode);
+    }
+
+    TestCluster(List<NodeSpec> nodes, int shards, int replicas, int setsPerNode) {
+        genesis = Genesis.create(nodes, shards, replicas, setsPerNode,
                 AuthorityKey.first(authorities.getFirst().publicKey(), new byte[]{1}), adminKey.hash());
         directory = new Directory(genesis);
     }
@@ -95,12 +100,21 @@ final class TestCluster {
                         .map(node -> signer(node).seal(body.digest(genesis.cluster()))).toList());
     }
 
+    /** With an entry for each record. */
     Delta delta(LogPosition after, List<byte[]> records) {
+        return deltaOf(after, records.stream().map(List::of).toList());
+    }
+
+    Delta deltaOfOneEntry(List<byte[]> records) {
+        return deltaOf(directory.position(), List.of(records));
+    }
+
+    private Delta deltaOf(LogPosition after, List<List<byte[]>> batches) {
         List<Entry> entries = new ArrayList<>();
         LogPosition last = after;
-        for (byte[] record : records) {
+        for (List<byte[]> records : batches) {
             UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "", Id128.ZERO,
-                    List.of(Event.binary("r", "", record)));
+                    records.stream().map(record -> Event.binary("r", "", record)).toList());
             entries.add(new Entry(genesis.cluster(), Shards.DIRECTORY, 1, last.index() + 1, last.hash(),
                     new EventBatch(last.index() + 1, nowMillis, unsequenced)));
             last = entries.getLast().position();
@@ -146,6 +160,17 @@ final class TestCluster {
 
     String run(Change... changes) {
         return run(List.of(changes));
+    }
+
+    byte[] raising(int level) {
+        Id128 id = Id128.random(random);
+        Hash statement = Change.RaiseLevel.digest(genesis.cluster(), id, level);
+        return sign(new SignedCommand(id, "ada", nowMillis, List.of(new Change.RaiseLevel(level,
+                topology().members().stream().map(node -> signer(node.id()).seal(statement)).toList()))), 0);
+    }
+
+    void raise(int level) {
+        commit(raising(level));
     }
 
     Change.CreateTenant tenant(String name, int width) {

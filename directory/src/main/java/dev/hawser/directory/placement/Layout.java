@@ -26,6 +26,7 @@ final class Layout {
     final ZoneRule zones;
     /** How many members a shard should have. */
     final int size;
+    private final int fairShare;
     private final int peerLimit;
     private final double[] weights;
     private final double[] load;
@@ -36,10 +37,16 @@ final class Layout {
     private final List<Map<Integer, Integer>> links = new ArrayList<>();
 
     Layout(Topology topology, IntToDoubleFunction weight, Set<Integer> down) {
+        this(topology, weight, down, true);
+    }
+
+    /** Unless it is {@code fair}, as below the third level, every seat is filled even if a zone gets a majority. */
+    Layout(Topology topology, IntToDoubleFunction weight, Set<Integer> down, boolean fair) {
         this.topology = topology;
         active = topology.active().stream().map(NodeSpec::id).filter(node -> !down.contains(node))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         zones = new ZoneRule(topology.active(), topology.replicas());
+        fairShare = fair ? zones.fairShare() : Integer.MAX_VALUE;
         size = Math.min(topology.replicas(), topology.active().size());
         peerLimit = Math.max(16, (topology.replicas() - 1) * (topology.setsPerNode() + 1));
         weights = topology.shards().mapToDouble(weight).toArray();
@@ -79,6 +86,24 @@ final class Layout {
         count(shard, -1);
         voters.set(Shards.ordinal(shard), List.copyOf(members));
         count(shard, 1);
+    }
+
+    /** Whether the node may join the others. A zone that has more than its fair share may keep that, and get no more. */
+    boolean admits(int shard, List<Integer> others, int node) {
+        if (!zones.admits(others, node)) {
+            return false;
+        }
+        int beside = inZoneOf(node, others);
+        return beside < fairShare || beside < inZoneOf(node, topology.placement(shard).target());
+    }
+
+    private int inZoneOf(int node, List<Integer> members) {
+        String zone = topology.node(node).spec().zone();
+        int count = 0;
+        for (int member : members) {
+            count += topology.node(member).spec().zone().equals(zone) ? 1 : 0;
+        }
+        return count;
     }
 
     /** The price, in load, of the links that seating the node would open. Past the limit on peers it is infinite. */

@@ -1,6 +1,7 @@
 package dev.hawser.directory.placement;
 
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +17,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plans an operator's moves. A plan keeps to the zone rule and the limit on peers, and gives nothing to the nodes that are {@code down}. */
+/**
+ * Plans an operator's moves. A plan keeps to the zone rule and the limit on peers. Unless a node is leaving, it gives
+ * nothing to the nodes that are {@code down}, and takes no seat from one node without giving it to another.
+ */
 public final class Planner {
     /** Differences in load below this share of the mean are not worth copying a shard for. */
     private static final double TOLERANCE = 0.1;
@@ -65,17 +69,28 @@ public final class Planner {
         return planner.layout.changes();
     }
 
-    /** Gives a leaving node's seats to others. A seat that no node can take is left as it is. */
+    /** Gives a leaving node's seats to nodes that are up, or failing that to any. A seat that none can take is given up. */
     public static List<Change.Place> vacate(Topology topology, Set<Integer> down, int leaving) {
-        Layout layout = new Layout(topology, _ -> 1, down);
-        layout.active.remove(leaving);
-        return Replacement.plan(layout, leaving, false);
+        TopologyEdit left = new TopologyEdit(topology, 0);
+        left.setState(leaving, NodeState.DRAINING);
+        Layout layout = new Layout(left.result(), _ -> 1, down);
+        Replacement.plan(layout, leaving, false);
+        layout.topology.active().forEach(node -> layout.active.add(node.id()));
+        return Replacement.plan(layout, leaving, true);
+    }
+
+    /** The shards that {@link #rebalance} would give more members, or better placed ones, if every node were up. */
+    public static List<Integer> mendable(Topology topology) {
+        Planner planner = new Planner(new Layout(topology, _ -> 1, Set.of()));
+        topology.shards().forEach(planner::mend);
+        return planner.layout.changes().stream().map(Change.Place::shard).toList();
     }
 
     private void moveOne(int shard, Deque<Integer> waiting) {
         List<Integer> from = layout.voters(shard);
-        Predicate<Integer> elsewhere = other -> !from.containsAll(layout.voters(other)) && sound(layout.voters(other));
-        Optional<Integer> partner = sound(from) ? waiting.stream().filter(elsewhere).findFirst() : Optional.empty();
+        Predicate<Integer> elsewhere = other -> !from.containsAll(layout.voters(other))
+                && suits(shard, layout.voters(other));
+        Optional<Integer> partner = waiting.stream().filter(other -> suits(other, from)).filter(elsewhere).findFirst();
         if (partner.isPresent()) {
             waiting.remove(partner.get());
             layout.set(shard, layout.voters(partner.get()));
@@ -88,23 +103,31 @@ public final class Planner {
                 .min(Comparator.comparingDouble(set -> set.stream().mapToDouble(layout::load).sum())).orElse(rotated));
     }
 
-    private boolean sound(List<Integer> members) {
-        return members.size() == layout.size && layout.zones.holds(members) && layout.active.containsAll(members);
+    private boolean suits(int shard, List<Integer> members) {
+        return members.size() >= Math.max(layout.size, layout.voters(shard).size())
+                && layout.active.containsAll(members) && IntStream.range(0, members.size())
+                        .allMatch(at -> layout.admits(shard, members.subList(0, at), members.get(at)));
     }
 
-    /** Replaces members that are not active or that crowd a zone, and fills empty seats. */
+    /** Fills empty seats, and replaces members that are not active or that crowd a zone, as far as others can be seated. */
     private void mend(int shard) {
+        List<Integer> before = layout.voters(shard);
         List<Integer> members = new ArrayList<>();
-        for (int node : layout.voters(shard)) {
+        for (int node : before) {
             if (layout.zones.admits(members, node)) {
                 members.add(node);
             }
         }
         boolean seated = true;
         while (seated && members.size() < layout.size) {
-            seated = Replacement.seatOneMore(layout, members);
+            seated = Replacement.seatOneMore(layout, shard, members);
         }
-        layout.set(shard, members);
+        before.stream().filter(node -> !members.contains(node))
+                .sorted(Comparator.comparing(node -> !layout.active.contains(node)))
+                .limit(Math.max(0, before.size() - members.size())).toList().forEach(members::add);
+        if (!before.containsAll(members)) {
+            layout.set(shard, members);
+        }
     }
 
     /** The lightest node takes seats from heavier ones until no node can. Each step lowers the load's variance. */
@@ -139,7 +162,7 @@ public final class Planner {
                 if (gap > threshold && score > bestScore) {
                     List<Integer> others = Layout.without(members, giver);
                     score -= layout.linkCost(others, taker);
-                    if (score > bestScore && layout.zones.admits(others, taker)) {
+                    if (score > bestScore && layout.admits(shard, others, taker)) {
                         bestScore = score;
                         bestShard = shard;
                         bestGiver = giver;

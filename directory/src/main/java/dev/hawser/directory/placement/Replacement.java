@@ -1,12 +1,10 @@
 package dev.hawser.directory.placement;
 
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Finds new members for the shards of a node that is leaving. Every node runs this while it applies a record, so its
@@ -16,14 +14,10 @@ final class Replacement {
     private Replacement() {}
 
     /**
-     * Plans for a node that is no longer active in {@code topology}.
+     * Plans for a node that is no longer active in the layout.
      *
      * @param mayShrink whether a shard gives the node up even when nobody can take its seat
      */
-    static List<Change.Place> plan(Topology topology, int leaving, boolean mayShrink) {
-        return plan(new Layout(topology, _ -> 1, Set.of()), leaving, mayShrink);
-    }
-
     static List<Change.Place> plan(Layout layout, int leaving, boolean mayShrink) {
         for (int shard = Shards.DIRECTORY; shard < layout.topology.shardCount(); shard++) {
             if (!layout.voters(shard).contains(leaving)) {
@@ -31,7 +25,7 @@ final class Replacement {
             }
             List<Integer> before = layout.voters(shard);
             List<Integer> members = Layout.without(before, leaving);
-            if (!seatOneMore(layout, members) && (!mayShrink || members.isEmpty())) {
+            if (!seatOneMore(layout, shard, members) && (!mayShrink || members.isEmpty())) {
                 continue;
             }
             if (before.getFirst() == leaving) {
@@ -43,8 +37,8 @@ final class Replacement {
     }
 
     /** Adds the best active node that the zones allow, if there is one. The limit on peers yields if it must. */
-    static boolean seatOneMore(Layout layout, List<Integer> members) {
-        Optional<Integer> best = layout.active.stream().filter(node -> layout.zones.admits(members, node))
+    static boolean seatOneMore(Layout layout, int shard, List<Integer> members) {
+        Optional<Integer> best = layout.active.stream().filter(node -> layout.admits(shard, members, node))
                 .min(Comparator.<Integer>comparingDouble(node -> layout.load(node) + layout.linkCost(members, node))
                         .thenComparingDouble(node -> -layout.sharedWith(members, node))
                         .thenComparingDouble(layout::load));

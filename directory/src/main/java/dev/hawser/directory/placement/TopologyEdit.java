@@ -24,11 +24,20 @@ import java.util.Set;
 public final class TopologyEdit {
     private final Topology base;
     private final long index;
+    private final boolean thirdLevel;
     private final List<NodeEntry> nodes;
     private final List<AuthorityKey> authorities;
     private final List<Placement> placements;
+    private boolean judged;
 
+    /** Under the newest rules. */
     public TopologyEdit(Topology base, long index) {
+        this(base, index, true);
+    }
+
+    /** A record has for ever the effect that it had at its level. */
+    public TopologyEdit(Topology base, long index, boolean thirdLevel) {
+        this.thirdLevel = thirdLevel;
         this.base = base;
         this.index = index;
         nodes = new ArrayList<>(base.nodes());
@@ -44,6 +53,21 @@ public final class TopologyEdit {
         }
         return new Topology(base.replicas(), base.setsPerNode(), List.copyOf(nodes), List.copyOf(authorities),
                 Math.max(floor, base.authorityFloor()), List.copyOf(placements));
+    }
+
+    /** See {@link Change.Premise}. */
+    public void presume(Hash asOrdered) {
+        require(asOrdered.equals(base.asOrdered()),
+                () -> "another order changed the nodes, keys or shards meanwhile; run the command again");
+        judged = true;
+    }
+
+    /** At the end of an order. */
+    public void requireNoSeatLost() {
+        base.shards().filter(_ -> judged).forEach(shard -> require(
+                placements.get(Shards.ordinal(shard)).target().size() >= base.placement(shard).target().stream()
+                        .filter(node -> nodes.get(node - 1).state() == NodeState.ACTIVE).count(),
+                () -> "shard " + shard + " would lose a member and get no other"));
     }
 
     /** After a restore, a lost node may have had this id, so the new one's keys begin at the era's floor. */
@@ -87,7 +111,8 @@ public final class TopologyEdit {
 
     /**
      * Only the operator can see which members are up and recovered. That check holds unless another removal has
-     * overtaken it, and no check lets a shard be left with a majority removed.
+     * overtaken it, and no check lets a shard be left with a majority removed. A shard that is moving may be in any of its
+     * open generations.
      */
     public void remove(Change.RemoveNode change) {
         int id = member(change.node()).id();
@@ -98,6 +123,10 @@ public final class TopologyEdit {
             }
             require(placements.stream().map(Placement::current).allMatch(voters -> canSpare(voters, id)),
                     () -> "without node " + id + ", a shard would have too few members left for a majority");
+            require(!thirdLevel || base.placements().stream()
+                    .flatMap(each -> each.generations().stream().skip(each.settled()))
+                    .allMatch(generation -> canSpare(generation.voters(), id)),
+                    () -> "a shard is moving to members that need node " + id + " for a majority; drain it first");
         }
         vacate(id, NodeState.REMOVED);
     }
@@ -109,14 +138,19 @@ public final class TopologyEdit {
 
     /** Takes a node out of service and orders its shards elsewhere. */
     public void vacate(int id, NodeState state) {
-        nodes.set(id - 1, member(id).withState(state, index));
+        setState(id, state);
         Topology vacated = result();
         require(!vacated.active().isEmpty(), () -> "node " + id + " is the last active node");
-        Replacement.plan(vacated, id, state != NodeState.ABSENT).forEach(this::order);
+        Replacement.plan(new Layout(vacated, _ -> 1, Set.of(), thirdLevel), id, state != NodeState.ABSENT)
+                .forEach(this::order);
     }
 
     public void restore(int id) {
-        nodes.set(id - 1, member(id).withState(NodeState.ACTIVE, index));
+        setState(id, NodeState.ACTIVE);
+    }
+
+    void setState(int id, NodeState state) {
+        nodes.set(id - 1, member(id).withState(state, index));
     }
 
     public void issue(IssuedKey key, Hash cluster) {

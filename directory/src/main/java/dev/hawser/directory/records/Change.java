@@ -5,6 +5,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Domain;
@@ -102,6 +103,14 @@ public sealed interface Change {
     /** Retires every node, and gives every shard to the era's. It holds only in the entry that a restore made for it. */
     record BeginEra(Era era) implements Change {}
 
+    /**
+     * Stands first in an order that was judged on one look at the nodes, their keys and the shards. The order is refused
+     * if another has changed any of those since, or if it takes a seat from an active node and gives it to none.
+     *
+     * @param topology the {@link Topology#asOrdered()} of that look
+     */
+    record Premise(Hash topology) implements Change {}
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
@@ -125,6 +134,7 @@ public sealed interface Change {
             case SetArchive c -> c.location().write(out.u8(16));
             case BeginEra c -> c.era().write(out.u8(17));
             case SetAddresses c -> out.u8(24).list(c.nodes(), NodeSpec::write);
+            case Premise c -> c.topology().write(out.u8(25));
         }
     }
 
@@ -150,6 +160,7 @@ public sealed interface Change {
             case 17 -> new BeginEra(Era.read(in));
             case 20 -> new SetFrozen(in.string(), in.bool());
             case 24 -> new SetAddresses(in.list(Integer.MAX_VALUE, NodeSpec::read));
+            case 25 -> new Premise(Hash.read(in));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -180,6 +191,7 @@ public sealed interface Change {
             case SetArchive c -> "set the archive to " + c.location();
             case BeginEra c -> "restore from the archive onto " + c.era().nodes().size() + " new nodes";
             case EndOrders _ -> "end this authority's orders";
+            case Premise _ -> "if no other order came first";
         };
     }
 }

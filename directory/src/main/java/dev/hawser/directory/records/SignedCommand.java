@@ -8,6 +8,7 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,17 @@ import java.util.stream.Collectors;
  *
  * @param id random; an order is applied once, however often it is sent
  * @param actor who ran it, on the word of whoever holds the authority's key. From the second level it is not shown.
+ * @param timeMillis when it was given, by the signer's clock, or 0 if it never expires
  */
 public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change> changes) {
     static final int MAX_CHANGES = 1 << 17;
+    /** A node that has said no to an order still holds it. This is also how far the signer's clock may be behind. */
+    public static final Duration GOOD_FOR = Duration.ofMinutes(10);
+
+    /** Whether it is too old for an entry of this time. */
+    public boolean hasExpired(long entryMillis) {
+        return timeMillis != 0 && entryMillis - timeMillis > GOOD_FOR.toMillis();
+    }
 
     /** The record to submit to the directory's leader, in the name of an admin credential. It needs the second level. */
     public byte[] sign(Hash cluster, Key admin, int authority, SigningKey key) {
@@ -59,7 +68,7 @@ public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change
 
     /** The first change of each kind, and how many more there are of it. */
     public String summary() {
-        Map<Class<?>, List<Change>> kinds = changes.stream()
+        Map<Class<?>, List<Change>> kinds = changes.stream().filter(change -> !(change instanceof Change.Premise))
                 .collect(Collectors.groupingBy(Change::getClass, LinkedHashMap::new, Collectors.toList()));
         return kinds.values().stream()
                 .map(same -> same.getFirst().summary() + (same.size() > 1 ? " and " + (same.size() - 1) + " more" : ""))

@@ -4,6 +4,8 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -90,6 +92,17 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
         return shards().filter(shard -> !placement(shard).equals(before.placement(shard))
                 || (!rekeyed.isEmpty() && !Collections.disjoint(rekeyed, placement(shard).hosts())))
                 .boxed().collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /**
+     * A digest of what has been ordered for nodes, keys and shards. It stays the same while the cluster carries that
+     * out, as when a move settles or a node takes up its key, so a long move keeps no order waiting.
+     */
+    public Hash asOrdered() {
+        return Sha256.of(new WireWriter().number(authorities.size()).number(authorityFloor).list(nodes, (node, out) -> {
+            node.spec().write(out);
+            out.number(node.state().ordinal()).number(node.since()).number(node.newestRank());
+        }).list(placements, (placement, out) -> out.number(placement.ordered())));
     }
 
     /** What a client needs of this, if the entry at {@code version} made it. */

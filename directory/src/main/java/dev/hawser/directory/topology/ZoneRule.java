@@ -9,8 +9,11 @@ import java.util.stream.IntStream;
 
 /** Keeps a majority of a shard out of any one zone, or comes as near to that as the zones allow. */
 public final class ZoneRule {
+    private static final int FEWEST_FAIR_ZONES = 3;
+
     private final Map<Integer, String> zones = new HashMap<>();
     private final int limit;
+    private final int fairShare;
 
     /** The rule for sets of {@code replicas} drawn from these nodes. */
     public ZoneRule(List<NodeSpec> nodes, int replicas) {
@@ -25,6 +28,11 @@ public final class ZoneRule {
             least++;
         }
         limit = least;
+        int fairSize = size;
+        while (fairSize > 2 && seats(sizes.values(), fairSize / 2) < fairSize) {
+            fairSize--;
+        }
+        fairShare = sizes.size() < FEWEST_FAIR_ZONES ? Integer.MAX_VALUE : Math.max(1, fairSize / 2);
     }
 
     private static int seats(Collection<Integer> zoneSizes, int limit) {
@@ -34,6 +42,14 @@ public final class ZoneRule {
     /** The most members that a shard may have in one zone. */
     public int limit() {
         return limit;
+    }
+
+    /**
+     * The most members in one zone that are no majority of the largest shard for which that can hold. It is below
+     * {@link #limit()} where one zone has most of the nodes. With fewer than three zones there is no such bound.
+     */
+    public int fairShare() {
+        return fairShare;
     }
 
     /** Whether {@code node} may join {@code others}. */

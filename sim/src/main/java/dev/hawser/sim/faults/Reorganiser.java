@@ -2,6 +2,8 @@ package dev.hawser.sim.faults;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
@@ -50,7 +52,13 @@ final class Reorganiser {
                     operator.order(new Change.DrainNode(machine.node));
                 }
             }
-            case REMOVE_NODE -> remove(machine, active);
+            case REMOVE_NODE -> {
+                if (world.history.directory().level() >= Build.THIRD_LEVEL && dice.oneIn(3)) {
+                    removeOrDrainAnother(machine, active);
+                } else {
+                    remove(machine, active);
+                }
+            }
             case ROTATE_KEYS -> operator.rotateKeys(topology.members().stream().map(NodeEntry::id)
                     .filter(node -> isKnown(node) && (node == machine.node || !dice.oneIn(3))).toList());
             case ROTATE_AUTHORITY -> {
@@ -98,6 +106,36 @@ final class Reorganiser {
                     leaving.remove(machine.node);
                 } else if (removed.add(machine) && removed.size() > 1) {
                     throw new Violation("one removal at a time", machines + " were removed on the same check");
+                }
+            });
+        }
+    }
+
+    /** Two operators at once have seen that the shards can spare one node. One removes it, and one drains another. */
+    private void removeOrDrainAnother(Machine machine, List<Integer> active) {
+        if (!budget.mayLose(machine) || !mayVacate(machine, active)) {
+            return;
+        }
+        int drained = dice.shuffled(active.stream().filter(node -> node != machine.node).toList()).getFirst();
+        leaving.add(drained);
+        budget.markRemoved(machine);
+        Directory seen = world.history.directory();
+        Change look = new Change.Premise(seen.topology().asOrdered());
+        Change removal = new Change.RemoveNode(machine.node, seen.version());
+        Set<Change> applied = new HashSet<>();
+        for (Change change : dice.shuffled(List.of(removal, new Change.DrainNode(drained)))) {
+            operator.order(List.of(look, change), outcome -> {
+                if (outcome.refusal() == null) {
+                    applied.add(change);
+                } else if (change.equals(removal)) {
+                    budget.markSpared(machine);
+                    leaving.remove(machine.node);
+                } else {
+                    leaving.remove(drained);
+                }
+                if (applied.size() > 1) {
+                    throw new Violation("one removal at a time",
+                            machine + " was removed, and node " + drained + " drained, on the same check");
                 }
             });
         }
