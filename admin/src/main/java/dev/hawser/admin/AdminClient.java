@@ -58,6 +58,7 @@ public final class AdminClient {
     public static final String ARCHIVE_FLUSH = "archive-flush";
     public static final String PEER_HINTS = "peer-hints";
     public static final String NEXT_KEYS = "next-keys";
+    public static final String KEY_IN_USE = "key-in-use";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */

@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.admin.Finding.Level;
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
@@ -61,7 +62,7 @@ final class ClusterDiagnosis {
     }
 
     private void nodes() {
-        List<Integer> silent = nodes(node -> node.state() != NodeState.ABSENT && !answered(node.id())
+        List<Integer> silent = nodes(node -> !isReplaced(node) && !answered(node.id())
                 && !status.state(node.id()).equals("drained") && !hasNoValidKey(node));
         Map<Boolean, List<Integer>> byHeard = silent.stream()
                 .collect(Collectors.partitioningBy(status::isHeardByPeers));
@@ -81,8 +82,8 @@ final class ClusterDiagnosis {
                             + " `hawser node remove " + one(down) + "`.");
         }
         about(nodes(node -> node.state() == NodeState.ABSENT && answered(node.id())), Level.WARNING,
-                "Back after its shards were rebuilt elsewhere: %s.", "Run `hawser node restore %s`.");
-        about(nodes(node -> node.state() == NodeState.ABSENT && !answered(node.id())), Level.WARNING,
+                "Back after it was given up as absent: %s.", "Run `hawser node restore %s`.");
+        about(nodes(node -> isReplaced(node) && !answered(node.id())), Level.WARNING,
                 "Away for so long that its shards were ordered elsewhere: %s.",
                 "Start it, or run `hawser node remove %s`.");
         about(nodes(node -> status.state(node.id()).equals("drained")), Level.NOTE, "Drained: %s.",
@@ -90,6 +91,12 @@ final class ClusterDiagnosis {
         about(status.damaged(), Level.WARNING, "Mending a damaged log, and not counted as a copy until then: %s.",
                 "Keep the other members running, and check the disk.");
         about(nodes(node -> status.state(node.id()).equals("catching_up")), Level.NOTE, "Catching up: %s.", "");
+    }
+
+    /** An absent node keeps the seats that no other may take. */
+    private boolean isReplaced(NodeEntry node) {
+        return node.state() == NodeState.ABSENT
+                && topology.placements().stream().noneMatch(each -> each.target().contains(node.id()));
     }
 
     /** Nodes that answer here and not each other are partitioned. */
@@ -132,13 +139,13 @@ final class ClusterDiagnosis {
     }
 
     private void placement() {
-        ZoneRule zones = new ZoneRule(topology.active(), topology.replicas());
         int size = Math.min(topology.replicas(), topology.active().size());
-        List<Integer> misplaced = shards(
-                shard -> shard.placement().target().size() < size || !zones.holds(shard.placement().target()));
+        List<Integer> misplaced = Planner.mendable(topology);
         if (!misplaced.isEmpty()) {
             add(Level.WARNING, "Too few members, or too many in one zone: " + Names.shards(misplaced) + ".",
                     "Run `hawser shards rebalance`.");
+        } else {
+            unevenZones(size);
         }
         if (size < topology.replicas() && topology.placements().stream().flatMap(each -> each.generations().stream())
                 .anyMatch(earlier -> isWeaker(size, earlier.voters().size()))) {
@@ -150,6 +157,23 @@ final class ClusterDiagnosis {
         if (topology.shardCount() * size >= 2 * topology.active().size()) {
             about(nodes(node -> node.state() == NodeState.ACTIVE && answered(node.id()) && !used.contains(node.id())),
                     Level.NOTE, "No shards yet on %s.", "Run `hawser shards rebalance`.");
+        }
+    }
+
+    private void unevenZones(int size) {
+        String advice = "Run `hawser node add` in a smaller zone, then `hawser shards rebalance`.";
+        List<Integer> few = shards(shard -> shard.placement().target().size() < size);
+        if (!few.isEmpty()) {
+            add(Level.WARNING, "Too few members, since another would give one zone a majority: " + Names.shards(few)
+                    + ".", advice);
+        }
+        int fairShare = new ZoneRule(topology.active(), topology.replicas()).fairShare();
+        List<Integer> crowded = shards(shard -> shard.placement().target().stream()
+                .collect(Collectors.groupingBy(node -> topology.node(node).spec().zone(), Collectors.counting()))
+                .values().stream()
+                .anyMatch(held -> held > Math.max(fairShare, shard.placement().target().size() / 2)));
+        if (!crowded.isEmpty()) {
+            add(Level.NOTE, "One zone holds a majority of " + Names.shards(crowded) + ".", advice);
         }
     }
 

@@ -6,7 +6,6 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +52,11 @@ public final class ClusterStatus {
         return second;
     }
 
+    /** The same reports, beside a later directory. */
+    public ClusterStatus at(DirectoryView later) {
+        return new ClusterStatus(later, reports, silent);
+    }
+
     public DirectoryView directory() {
         return directory;
     }
@@ -94,7 +98,7 @@ public final class ClusterStatus {
                 : shard(Shards.DIRECTORY).members().stream().filter(this::isBackfilling).toList();
     }
 
-    private boolean isBackfilling(int node) {
+    boolean isBackfilling(int node) {
         NodeStatus report = reports.get(node);
         return report != null && report.backfilling();
     }
@@ -144,23 +148,9 @@ public final class ClusterStatus {
         };
     }
 
-    /** The shards that count on one of these nodes, and would have no sound, recovered majority without them all. */
+    /** The shards that count on one of these nodes, and would have no majority to count on without them all. */
     public List<Integer> shardsNeeding(Set<Integer> nodes) {
-        Set<Integer> uncounted = new HashSet<>(nodes);
-        uncounted.addAll(damaged());
-        return shards.stream().filter(shard -> (shard.electorates().stream()
-                .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(uncounted))
-                || (shard.id() == Shards.DIRECTORY && historyNeeds(nodes))).map(ShardStatus::id).toList();
-    }
-
-    /** Any node may be the last that has the directory's early deltas, until most of the directory's members do. */
-    private boolean historyNeeds(Set<Integer> nodes) {
-        Set<Integer> uncounted = new HashSet<>(backfilling());
-        if (uncounted.isEmpty() || nodes.stream().allMatch(this::isBackfilling)) {
-            return false;
-        }
-        uncounted.addAll(nodes);
-        return !shard(Shards.DIRECTORY).survivesWithout(uncounted);
+        return Sparing.ofStop(this, nodes).shardsAtRisk();
     }
 
     /** The shards whose logs have yet to commit the retirement of an old key of one of these nodes. */

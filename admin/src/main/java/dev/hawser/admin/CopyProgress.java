@@ -26,7 +26,7 @@ public record CopyProgress(long entries, OptionalLong seconds) {
                         .mapToLong(each -> Math.ceilDiv(each.getValue(), pace(status, each.getKey()))).max());
     }
 
-    private static long entriesLeft(ShardStatus shard, int node) {
+    static long entriesLeft(ShardStatus shard, int node) {
         ReplicaStatus replica = shard.replicas().get(node);
         long left = Math.max(0, shard.commit() - (replica == null ? 0 : replica.last()));
         return shard.isRecovered(node) && left < FAR_ENTRIES ? 0 : left;

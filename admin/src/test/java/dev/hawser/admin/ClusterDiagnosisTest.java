@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.placement.Planner;
+import dev.hawser.directory.placement.TopologyEdit;
+import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,20 +44,27 @@ class ClusterDiagnosisTest {
     private final Set<Integer> backfilling = new HashSet<>();
     /** Running, and out of the reach of clients. */
     private final Set<Integer> blocked = new HashSet<>();
+    /** Running, and out of the reach of the other nodes. */
+    private final Set<Integer> cutOff = new HashSet<>();
     private long copiedPerSecond;
     private long term = 1;
     private Topology topology = topology(5, 8);
 
     private static Topology topology(int nodes, int shards) {
-        List<NodeSpec> specs = IntStream.rangeClosed(1, nodes)
-                .mapToObj(id -> new NodeSpec(id, "z" + id % 5, "n:1", "n:2", "n:3")).toList();
+        return topology(IntStream.rangeClosed(1, nodes).mapToObj(id -> "z" + id % 5).toList(), shards);
+    }
+
+    private static Topology topology(List<String> zones, int shards) {
+        List<NodeSpec> specs = IntStream.rangeClosed(1, zones.size())
+                .mapToObj(id -> new NodeSpec(id, zones.get(id - 1), "n:1", "n:2", "n:3")).toList();
         return Genesis.create(specs, shards, AuthorityKey.first(new VerifyingKey(Hash.ZERO), new byte[0]), Id128.ZERO)
                 .topology();
     }
 
     /** Each shard is led by its first recovered member, if a majority is recovered. */
     private ClusterStatus status() {
-        Predicate<Integer> isRecovered = node -> !down.contains(node) && !recoveryStatuses.containsKey(node);
+        Predicate<Integer> isRecovered = node -> !down.contains(node) && !cutOff.contains(node)
+                && !recoveryStatuses.containsKey(node);
         Map<Integer, NodeStatus> reports = new HashMap<>();
         for (NodeSpec node : topology.active()) {
             List<ReplicaStatus> replicas = topology.hostedShards(node.id()).stream().map(shard -> {
@@ -66,7 +78,9 @@ class ClusterDiagnosisTest {
                         1, 1);
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
-                    List.copyOf(down),
+                    topology.shardPeers(node.id()).stream()
+                            .filter(peer -> down.contains(peer) || cutOff.contains(peer) != cutOff.contains(node.id()))
+                            .toList(),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()));
@@ -168,6 +182,72 @@ class ClusterDiagnosisTest {
         assertEquals(List.of(), status().shardsNeeding(Set.of(4)));
         assertEquals("Mending a damaged log, and not counted as a copy until then: node 4.",
                 status().findings().getLast().what());
+    }
+
+    @Test
+    void membersThatAreCutOffFullOrFarBehindAreNotCountedOn() {
+        String atRisk = "without node 3, the directory and shards 0-7 would have no recovered majority ";
+        cutOff.addAll(List.of(4, 5));
+        assertEquals(atRisk + "(cut off: nodes 4-5)", Sparing.ofStop(status(), Set.of(3)).describe());
+        assertEquals(List.of(), status().shardsNeeding(Set.of(4, 5)));
+
+        cutOff.remove(5);
+        assertEquals(List.of(), status().shardsNeeding(Set.of(3)));
+        full.add(5);
+        assertEquals(atRisk + "(disk full: node 5) (cut off: node 4)", Sparing.ofStop(status(), Set.of(3)).describe());
+
+        full.clear();
+        ClusterStatus status = status();
+        status.shard(0).replicas().replaceAll((node, was) -> node == 5
+                ? was
+                : new ReplicaStatus(0, was.leader(), was.term(), was.recoveryStatus(), was.writable(),
+                        was.configuration(), 60_000, 60_000));
+        assertEquals(List.of(0), status.shardsNeeding(Set.of(3)));
+    }
+
+    @Test
+    void aNodeThatStillAnswersWithARevokedKeyIsNotCountedOn() {
+        down.add(5);
+        edit(edit -> edit.raiseFloor(4, KeyRank.of(0, 2)));
+        assertEquals(9, status().shardsNeeding(Set.of(3)).size());
+    }
+
+    @Test
+    void aMovesOnlyTargetIsNeededBeforeAnyoneReportsTheMove() {
+        topology = topology(7, 8);
+        int outsider = IntStream.rangeClosed(1, 7).filter(node -> !topology.placement(0).hosts(node)).findFirst()
+                .orElseThrow();
+        edit(edit -> edit.place(new Change.Place(0, 0, List.of(outsider))));
+        assertEquals(List.of(0), status().shardsNeeding(Set.of(outsider)));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(topology.placement(0).current().getFirst())));
+    }
+
+    @Test
+    void aDrainThatShrinksAShardNeedsTheRestToBeSound() {
+        topology = topology(2, 1);
+        List<Change.Place> plan = Planner.vacate(topology, Set.of(), 1);
+        assertEquals(List.of(), Sparing.ofDrain(status(), 1, plan).shardsAtRisk());
+        damaged.add(2);
+        assertEquals("without node 1, the directory and shard 0 would have no recovered majority (damaged: node 2)",
+                Sparing.ofDrain(status(), 1, plan).describe());
+    }
+
+    @Test
+    void zonesThatKeepShardsSmallOrLopsidedAreNamed() {
+        topology = topology(List.of("a", "a", "a", "b", "b", "c"), 1);
+        edit(edit -> edit.vacate(5, NodeState.DRAINING));
+        assertTrue(status().findings().stream().map(Finding::what).toList()
+                .contains("Too few members, since another would give one zone a majority: the directory and shard 0."));
+
+        topology = topology(List.of("a", "a", "a", "b", "c"), 1);
+        assertEquals(List.of("One zone holds a majority of the directory and shard 0."),
+                status().findings().stream().map(Finding::what).toList());
+    }
+
+    private void edit(Consumer<TopologyEdit> change) {
+        TopologyEdit edit = new TopologyEdit(topology, 1);
+        change.accept(edit);
+        topology = edit.result();
     }
 
     @Test

@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.testkit.Programs;
 import dev.hawser.testkit.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +52,11 @@ class RestoreIT {
             restored.run("verify", "kept.receipt", "--trust", "restored/trust.root").ok();
             restored.run("verify", "lost.receipt", "--trust", "cluster/trust.root").ok();
 
-            restored.run("node", "add", "--timeout", "60").ok();
+            List<LocalNode> before = LocalCluster.open(dir.resolve("restored")).nodes();
+            Files.writeString(dir.resolve("restored/node-" + before.getLast().id() + "/node.conf"),
+                    "repair-grace = 7h\n", StandardOpenOption.APPEND);
+            String added = restored.run("node", "add", "--timeout", "60", "--json").json().get("config").asText();
+            assertTrue(Files.readString(dir.resolve(added)).contains("repair-grace = 7h"));
 
             String curl = "curl -s -w %{http_code} --cacert restored/ca.pem -H 'Authorization: Bearer " + key + "' '"
                     + LocalCluster.open(dir.resolve("restored")).nodes().getFirst().http() + "/v1/tenants/acme/";

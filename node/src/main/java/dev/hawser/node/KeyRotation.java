@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Challenges;
 import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.Authority;
@@ -96,6 +97,8 @@ final class KeyRotation {
             return new Reply.Result(
                     new KeyRequest(keys.next(), HttpsNames.of(inUse).isEmpty() ? null : inUse).encode());
         });
+        operations.registerForAdmins(AdminClient.KEY_IN_USE,
+                (_, _) -> new Reply.Result(keys.current().issued().encode()));
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
         operations.registerKeyless(Warrant.CALL, (_, call) -> {
             if (call.body().length == 0) {

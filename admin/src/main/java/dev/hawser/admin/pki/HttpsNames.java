@@ -69,12 +69,13 @@ public final class HttpsNames {
         }
     }
 
-    /** The names that a new node gets: those that the directory has for most of the others, as a proxy's is. */
-    public static List<String> shared(Topology topology) {
+    /** The names that a new node gets: those that are {@link #approved} for most of the others, as a proxy's is. */
+    public static List<String> shared(Topology topology, Map<Integer, IssuedKey> shown) {
         List<NodeEntry> members = topology.members();
         Map<String, Integer> holders = new TreeMap<>();
         members.forEach(
-                node -> approved(topology, node.id(), null).forEach(name -> holders.merge(name, 1, Integer::sum)));
+                node -> approved(topology, node.id(), shown.get(node.id()))
+                        .forEach(name -> holders.merge(name, 1, Integer::sum)));
         // A lone node's names are its own.
         return holders.entrySet().stream().filter(each -> each.getValue() > Math.max(1, members.size() / 2))
                 .map(Map.Entry::getKey).toList();

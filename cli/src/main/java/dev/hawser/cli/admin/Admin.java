@@ -122,7 +122,12 @@ public final class Admin implements AutoCloseable {
     }
 
     Outcome carryOut(SignedCommand command) throws InterruptedException {
-        return applied(() -> {
+        return applied(() -> submit(command));
+    }
+
+    /** The same, but a refusal by the directory is an outcome like any other. */
+    Outcome submit(SignedCommand command) throws InterruptedException {
+        return asCommand(() -> {
             evidence.requireConfirmed();
             return evidence.submit(command.id(), sign(command, LEVEL_PATIENCE));
         });

@@ -1,8 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
-import dev.hawser.admin.ClusterStatus;
-import dev.hawser.admin.Names;
+import dev.hawser.admin.Sparing;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Json;
@@ -11,8 +10,6 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 
 /** A command that works on the profile's cluster as its operator. */
@@ -52,22 +49,10 @@ public abstract class AdminCommand extends HawserCommand {
     }
 
     /** Refuses to cut nodes off if some shard depends on them. */
-    static void requireSpare(ClusterStatus status, Set<Integer> nodes, String otherwise) {
-        List<Integer> needing = status.shardsNeeding(nodes);
-        if (!needing.isEmpty()) {
-            throw CliException.failed(withoutMajority(status, nodes, needing) + ". " + otherwise);
+    static void requireSpare(Sparing sparing, String otherwise) {
+        if (!sparing.shardsAtRisk().isEmpty()) {
+            throw CliException.failed(sparing.describe() + ". " + otherwise);
         }
-    }
-
-    static String withoutMajority(ClusterStatus status, Set<Integer> nodes, List<Integer> needing) {
-        Set<Integer> awaited = new TreeSet<>();
-        needing.stream().map(status::shard).forEach(shard -> shard.electorates().stream().flatMap(List::stream)
-                .filter(node -> !nodes.contains(node)
-                        && (!shard.isRecovered(node) || status.backfilling().contains(node)))
-                .forEach(awaited::add));
-        return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no recovered majority"
-                + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")")
-                + (status.damaged().isEmpty() ? "" : " (damaged: " + Names.nodes(status.damaged()) + ")");
     }
 
     /** Says where an action is recorded that the audit list did not take. */

@@ -21,8 +21,11 @@ import java.util.stream.Stream;
 final class AuthorityChange {
     private AuthorityChange() {}
 
-    /** Publishes the next authority, unless one is published already and the old has yet to retire. */
-    static void begin(Path file) throws IOException, InterruptedException {
+    /**
+     * Publishes the next authority, unless an earlier run has left one to finish. Returns false if the old authority of
+     * that run has retired meanwhile, so that this one will retire none.
+     */
+    static boolean begin(Path file) throws IOException, InterruptedException {
         try (Admin admin = Admin.connect(file)) {
             Topology topology = admin.directory().topology();
             Authority current = admin.authority();
@@ -34,9 +37,10 @@ final class AuthorityChange {
             // A file that still holds an older secret belongs to a rotation that was interrupted near its end.
             if (topology.authorityFloor() < newest
                     || admin.secrets().read().stream().anyMatch(old -> old.epoch() < newest)) {
-                return;
+                return topology.authorityFloor() < newest;
             }
             admin.awaitSpread(admin.order(List.of(publication(admin.cluster(), current, unpublished(admin, current)))));
+            return true;
         }
     }
 
@@ -54,8 +58,11 @@ final class AuthorityChange {
         return admin.secrets().read().stream().filter(follows).findFirst().orElseThrow();
     }
 
-    /** Once the old authority has retired, leaves only the new one's root in the profile, and only its secret. */
-    static void finish(Admin admin, Path file) throws IOException {
+    /**
+     * Once the old authority has retired, leaves only the new one's root in the profile. The old secret stays until the
+     * retirement is {@code complete}, which tells the next run to wait for that.
+     */
+    static void finish(Admin admin, Path file, boolean complete) throws IOException {
         Topology topology = admin.directory().topology();
         Authority authority = admin.authority();
         if (topology.authorityFloor() == authority.epoch()) {
@@ -63,8 +70,10 @@ final class AuthorityChange {
             ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
                     authority.issueClient(admin.cluster()), profile.key(), profile.authorities(),
                     profile.retirements()));
-            admin.secrets().update(held -> held.stream()
-                    .filter(each -> each.epoch() > authority.epoch() || each.ca().equals(authority.ca())).toList());
+            if (complete) {
+                admin.secrets().update(held -> held.stream()
+                        .filter(each -> each.epoch() > authority.epoch() || each.ca().equals(authority.ca())).toList());
+            }
         }
     }
 }

@@ -47,9 +47,7 @@ public final class KeysRotate extends HawserCommand {
                 "give one of --all, --node N and --authority");
         AdminCommand.requireUsage(httpsNames == null || !newAuthority, "--https-names goes with --all or --node N");
         List<String> names = parseNames();
-        if (newAuthority) {
-            AuthorityChange.begin(profilePath());
-        }
+        boolean onlyTidies = newAuthority && !AuthorityChange.begin(profilePath());
         try (Admin admin = Admin.connect(profilePath())) {
             ClusterStatus status = admin.status();
             Authority authority = admin.authority();
@@ -59,10 +57,20 @@ public final class KeysRotate extends HawserCommand {
             }
             rotation.start(status, due(status, authority, rotation));
             Rotation.Remaining remaining = rotation.await(new Deadline(Duration.ofSeconds(seconds)), terminal());
+            if (newAuthority) {
+                // One that was added meanwhile, under the old authority, keeps that in force.
+                remaining = remaining.withNodes(admin.directory().topology().members().stream()
+                        .filter(node -> KeyRank.authority(node.keyFloor()) < authority.epoch()).map(NodeEntry::id));
+            }
             rotation.noteNames(terminal());
             TrustFiles.refresh(admin, profilePath(), terminal());
             if (newAuthority && remaining.none()) {
-                AuthorityChange.finish(admin, profilePath());
+                AuthorityChange.finish(admin, profilePath(), true);
+            }
+            if (onlyTidies && remaining.none()) {
+                throw CliException.failed("an earlier rotation, to authority " + authority.epoch() + ", was left to"
+                        + " finish, and is now complete: back up " + admin.secrets().location() + ". No new authority"
+                        + " was made; if you want one, run this again");
             }
             Set<Integer> rotated = new TreeSet<>(rotation.issued());
             remaining.nodes().forEach(rotated::remove);
@@ -117,7 +125,7 @@ public final class KeysRotate extends HawserCommand {
         }
         if (!remaining.unconfirmed().isEmpty()) {
             lines.add(Retirement.whyIncomplete(remaining.unconfirmed(),
-                    "hawser keys rotate " + (newAuthority ? "--authority" : "--node N")));
+                    newAuthority ? "hawser keys revoke --authority" : "hawser keys rotate --node N"));
         }
         if (remaining.none()) {
             lines.add(TrustFiles.HAND_OUT);

@@ -7,6 +7,7 @@ import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -19,34 +20,38 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
 
     /** Returns the shards that were given new members or a new leader. */
     List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner) throws InterruptedException {
-        ClusterStatus status = admin.status();
-        List<Change.Place> plan = planner.apply(status.topology(), status.silent().keySet());
-        List<Integer> passedOver = status.topology().active().stream().map(NodeSpec::id)
-                .filter(status.silent()::containsKey).toList();
+        List<Change.Place> plan = new ArrayList<>();
+        Judgement<Change.Place> part = Judgement.order(admin, status -> {
+            plan.clear();
+            plan.addAll(planner.apply(status.topology(), status.silent().keySet()));
+            return batch(plan, 0);
+        });
+        List<Integer> passedOver = part.status().topology().active().stream().map(NodeSpec::id)
+                .filter(part.status().silent()::containsKey).toList();
         if (!passedOver.isEmpty()) {
             terminal.note("hawser: no answer from " + Names.nodes(passedOver) + ", so no shard is moved there");
         }
-        long index = 0;
-        for (int from = 0; from < plan.size(); from += PLACES_PER_ORDER) {
-            index = admin.order(plan.subList(from, Math.min(plan.size(), from + PLACES_PER_ORDER)));
+        for (int from = PLACES_PER_ORDER; from < plan.size(); from += PLACES_PER_ORDER) {
+            List<Change.Place> more = batch(plan, from);
+            part = Judgement.order(admin, _ -> more);
         }
         List<Integer> shards = plan.stream().map(Change.Place::shard).toList();
-        waiting.forMoves(admin, index, shards, terminal);
+        waiting.forMoves(admin, part.index(), shards, terminal);
         return shards;
     }
 
-    /**
-     * The order by which a node leaves. Left to itself the directory would choose its successors without knowing which
-     * nodes are down, and the move would wait for those.
-     */
-    static List<Change> departure(ClusterStatus status, int node, Change leave) {
-        Set<Integer> down = status.silent().keySet();
-        boolean othersAreUp = status.topology().active().stream().map(NodeSpec::id)
-                .noneMatch(other -> other != node && down.contains(other));
-        return othersAreUp
-                ? List.of(leave)
-                : Stream.<Change>concat(Planner.vacate(status.topology(), down, node).stream(), Stream.of(leave))
-                        .toList();
+    private static List<Change.Place> batch(List<Change.Place> plan, int from) {
+        return plan.stream().skip(from).limit(PLACES_PER_ORDER).toList();
+    }
+
+    /** Left to itself the directory would choose a leaving node's successors without knowing which nodes are down. */
+    static List<Change.Place> successors(ClusterStatus status, int node) {
+        return Planner.vacate(status.topology(), status.silent().keySet(), node);
+    }
+
+    /** The order by which a node leaves. At any level it is refused if one of its shards was ordered elsewhere first. */
+    static List<Change> departure(List<Change.Place> successors, Change leave) {
+        return Stream.concat(successors.stream(), Stream.of(leave)).toList();
     }
 
     static String summary(int shards, Waiting waiting) {

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.AgreedBase;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.pki.HttpsNames;
@@ -11,6 +12,9 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.node.config.Bundle;
@@ -22,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,7 +89,7 @@ public final class NodeAdd extends AdminCommand {
         }
         int id = admin.directory().topology().nodes().size() + 1;
         NodeSpec node = Ports.node(id, zone, host, Objects.requireNonNullElse(port, Ports.USUAL_BASE));
-        Bundle bundle = enrol(admin, node, out);
+        Bundle bundle = enrol(admin, node, out, Map.of());
         print(new Added(id, zone, bundle.config().toString(), false, 0), "Added node " + id + ". Move " + out + " to "
                 + host + ", start it there with `hawser node run --config " + NodeConfig.FILE_NAME
                 + "`, then run `hawser shards rebalance`.");
@@ -106,7 +111,8 @@ public final class NodeAdd extends AdminCommand {
             throw CliException.failed("port " + busy + " is in use; choose three free ones with --port");
         });
         NodeSpec node = Ports.node(id, zone != null ? zone : smallestZone(topology), "127.0.0.1", first);
-        Bundle bundle = enrol(admin, node, ClusterFounder.bundleFolder(folder, id));
+        Bundle bundle = enrol(admin, node, ClusterFounder.bundleFolder(folder, id),
+                NodeConfig.sharedSettings(new Bundle(ClusterFounder.bundleFolder(folder, last.id())).config()));
         Path credentials = new Bundle(ClusterFounder.bundleFolder(folder, last.id())).archiveCredentials();
         if (Files.exists(credentials)) {
             PrivateFiles.replace(bundle.archiveCredentials(), Files.readAllBytes(credentials));
@@ -126,30 +132,60 @@ public final class NodeAdd extends AdminCommand {
     }
 
     /** The bundle is written first, so the directory never names a node whose keys are lost. */
-    private Bundle enrol(Admin admin, NodeSpec node, Path folder)
+    private Bundle enrol(Admin admin, NodeSpec node, Path folder, Map<String, String> settings)
             throws IOException, InterruptedException {
         Bundle bundle = new Bundle(folder);
-        if (!awaitsItsOrder(bundle, admin, node)) {
+        boolean orderedBefore = awaitsItsOrder(bundle, admin, node);
+        if (!orderedBefore) {
             DirectoryView view = admin.directory();
-            List<String> names = HttpsNames.shared(view.topology());
+            Map<String, String> lines = new HashMap<>(settings);
+            List<String> names = sharedNames(admin, view.topology());
+            if (!names.isEmpty()) {
+                lines.put(HttpsSettings.NAMES, String.join(",", names));
+            }
             Bundle.create(folder, admin.requireGenuine(view.topology()), view.topology(),
-                    admin.evidence().position(view.version()).orElse(null), admin.authority(), node,
-                    names.isEmpty() ? Map.of() : Map.of(HttpsSettings.NAMES, String.join(",", names)));
+                    admin.evidence().position(view.version()).orElse(null), admin.authority(), node, lines);
             Optional<byte[]> base = AgreedBase.fetch(admin.evidence());
             if (base.isPresent()) {
                 PrivateFiles.replace(bundle.directoryBase(), base.get());
             }
         }
+        Outcome outcome;
         try {
-            admin.awaitSpread(admin.order(List.of(new Change.AddNode(node))));
-        } catch (CliException refusal) {
-            if (refusal.exitCode() != CliException.UNKNOWN) {
+            outcome = admin.submit(Admin.draft(List.of(new Change.AddNode(node))));
+        } catch (CliException failure) {
+            if (orderedBefore) {
+                throw CliException.unknown(failure.getMessage() + ". An earlier run may still add node " + node.id()
+                        + ", so keep " + folder + ", and run this again");
+            }
+            if (failure.exitCode() != CliException.UNKNOWN) {
                 discard(bundle);
             }
-            throw refusal;
+            throw failure;
         }
-        ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());
+        Topology topology = admin.directory().topology();
+        if (outcome.refusal() != null) {
+            boolean idIsTaken = topology.hasNode(node.id());
+            if (idIsTaken && topology.node(node.id()).spec().equals(node)) {
+                throw CliException.failed("another run has added node " + node.id() + " at this address. If that run"
+                        + " wrote " + folder + ", start the node from there; otherwise delete the folder");
+            }
+            // While the id is free, an earlier run's order may yet be taken.
+            if (idIsTaken || !orderedBefore) {
+                discard(bundle);
+            }
+            throw CliException.failed(outcome.refusal());
+        }
+        admin.awaitSpread(outcome.index());
+        ProfileFile.refreshSeeds(adminProfile(), topology, terminal());
         return bundle;
+    }
+
+    /** The directory has no node's first key, so those that still use theirs are asked for it. */
+    private static List<String> sharedNames(Admin admin, Topology topology) {
+        return HttpsNames.shared(topology, Admin.await(admin.calls().callEach(
+                topology.members().stream().filter(node -> node.issued() == null).map(NodeEntry::id).toList(),
+                AdminClient.KEY_IN_USE, IssuedKey::decode)).given());
     }
 
     /** Whether an interrupted run left this same node's bundle. */

@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Sparing;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,19 +67,26 @@ public final class NodeAddress extends HawserCommand {
         boolean arrived;
         try (Admin admin = Admin.connect(profilePath(), moves.stream().map(PendingMove::detour).toList())) {
             ClusterStatus status = admin.survey();
-            arrived = status.reports().containsKey(node);
+            // In a large cluster its report may have come through other nodes, from where it still is.
+            String silence = status.silent().containsKey(node)
+                    ? status.silent().get(node)
+                    : Admin.await(admin.calls().versions(Set.of(node))).failed().get(node);
+            arrived = silence == null;
+            Consumer<ClusterStatus> check = arrived
+                    ? _ -> {}
+                    : look -> AdminCommand.requireSpare(Sparing.ofStop(look, Set.of(node)),
+                            "It does not answer at " + move.detour().to() + ", so start it there first (" + silence
+                                    + ")");
+            check.accept(status);
             if (arrived) {
                 PendingMove.save(profilePath(), moves);
                 status = introduce(admin, status, moves);
-            } else {
-                AdminCommand.requireSpare(status, Set.of(node), "It does not answer at " + move.detour().to()
-                        + ", so start it there first (" + status.silent().get(node) + ")");
             }
             if (arrived && !status.shard(Shards.DIRECTORY).serving()) {
                 printWaiting(move, status);
                 return;
             }
-            record(admin, moves);
+            record(admin, moves, check);
         }
         // A node that has yet to move can be given its certificate where it still is.
         List<Detour> back = arrived ? List.of() : List.of(new Detour(node, move.detour().to(), old.client()));
@@ -120,15 +129,16 @@ public final class NodeAddress extends HawserCommand {
         return status;
     }
 
-    private void record(Admin admin, List<PendingMove> moves)
+    private void record(Admin admin, List<PendingMove> moves, Consumer<ClusterStatus> check)
             throws IOException, InterruptedException {
-        Topology topology = admin.directory().topology();
-        List<NodeSpec> changed = moves.stream()
-                .map(move -> move.spec(AdminCommand.member(topology, move.node()).spec().zone()))
-                .filter(spec -> !spec.equals(topology.node(spec.id()).spec())).toList();
-        if (!changed.isEmpty()) {
-            admin.awaitSpread(admin.order(List.of(new Change.SetAddresses(changed))));
-        }
+        admin.awaitSpread(Judgement.order(admin, status -> {
+            check.accept(status);
+            Topology topology = status.topology();
+            List<NodeSpec> changed = moves.stream()
+                    .map(move -> move.spec(AdminCommand.member(topology, move.node()).spec().zone()))
+                    .filter(spec -> !spec.equals(topology.node(spec.id()).spec())).toList();
+            return changed.isEmpty() ? List.of() : List.of(new Change.SetAddresses(changed));
+        }).index());
         ProfileFile.moveSeeds(profilePath(), moves.stream().map(PendingMove::detour).toList(), terminal());
         PendingMove.save(profilePath(), List.of());
     }
@@ -160,6 +170,7 @@ public final class NodeAddress extends HawserCommand {
                 + ". The move is not recorded yet, because the directory waits for " + Names.nodes(missing)
                 + ". Run `hawser node address` for each; the run that completes the directory records them all."
                 + " If one stays down, see `hawser status`, and then run this again.");
+        exitFailed();
     }
 
     private void printRecorded(PendingMove move, boolean arrived, List<Integer> uncertified) {

@@ -2,7 +2,10 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Sparing;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -22,23 +25,36 @@ public final class NodeDrain extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        ClusterStatus status = admin.status();
-        Topology topology = status.topology();
-        member(topology, node);
-        List<Integer> held = topology.hostedShards(node);
-        waiting.forMoves(admin, admin.order(Mover.departure(status, node, new Change.DrainNode(node))), held,
-                terminal());
+        Judgement<Change> drain = Judgement.order(admin, () -> Judgement.patientLook(admin, this::sparing), status -> {
+            requireSpare(sparing(status), "Bring those back, or add a node first.");
+            return Mover.departure(Mover.successors(status, node), new Change.DrainNode(node));
+        });
+        List<Integer> held = drain.status().topology().hostedShards(node);
+        waiting.forMoves(admin, drain.index(), held, terminal());
+        Topology after = admin.directory().topology();
+        if (after.node(node).state() == NodeState.ACTIVE) {
+            throw CliException.failed("node " + node + " was restored meanwhile, so it is not drained");
+        }
+        if (!waiting.noWait && !after.hostedShards(node).isEmpty()) {
+            throw CliException.failed("node " + node + " still holds " + Names.shards(after.hostedShards(node))
+                    + "; run the command again");
+        }
         print(new Drained(node, held.size(), !waiting.noWait),
                 (waiting.noWait ? "Draining node " : "Drained node ") + node + ". "
                         + moved(admin, held.size(), waiting));
     }
 
+    private Sparing sparing(ClusterStatus status) {
+        member(status.topology(), node);
+        return Sparing.ofDrain(status, node, Mover.successors(status, node));
+    }
+
     /** Says where a leaving node's shards went, and warns if they now have fewer members. */
     static String moved(Admin admin, int shards, Waiting waiting) {
         Topology topology = admin.directory().topology();
-        int active = topology.active().size();
-        return active < topology.replicas()
-                ? "Shards have " + Names.count(active, "member") + " until `hawser node add` gives them more."
+        int fewest = topology.placements().stream().mapToInt(each -> each.target().size()).min().orElseThrow();
+        return fewest < topology.replicas()
+                ? "Shards have " + Names.count(fewest, "member") + " until `hawser node add` gives them more."
                 : (waiting.noWait ? "Moving " : "Moved ") + Names.count(shards, "replica") + " to other nodes.";
     }
 }

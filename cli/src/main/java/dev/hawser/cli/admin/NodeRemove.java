@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Sparing;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.Topology;
 import java.util.List;
@@ -26,23 +27,11 @@ public final class NodeRemove extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        // Taken first, so that no report is older than this version.
-        long checkedAt = admin.directory().version();
-        ClusterStatus status = admin.status();
-        long index;
-        if (status.topology().hasNode(node) && status.topology().node(node).removed()) {
-            index = status.topology().node(node).since();
-        } else {
-            member(status.topology(), node);
-            if (!force) {
-                requireSpare(status, Set.of(node), "Bring those back or drain node " + node
-                        + " first; --force removes it regardless.");
-            }
-            index = admin
-                    .order(Mover.departure(status, node,
-                            force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, checkedAt)));
-        }
+        ClusterStatus status = Judgement.order(admin,
+                () -> force ? admin.status() : Judgement.patientLook(admin, look -> Sparing.ofStop(look, Set.of(node))),
+                this::decide).status();
         Topology topology = admin.directory().topology();
+        long index = topology.node(node).since();
         ProfileFile.refreshSeeds(adminProfile(), topology, terminal());
         List<Integer> held = status.topology().hostedShards(node);
         if (waiting.noWait) {
@@ -65,5 +54,19 @@ public final class NodeRemove extends AdminCommand {
         waiting.forMoves(admin, index, held, terminal());
         print(new Removed(node, held.size(), retirement.complete(), Set.of()), "Removed node " + node + ". "
                 + NodeDrain.moved(admin, held.size(), waiting) + "\n" + TrustFiles.HAND_OUT);
+    }
+
+    /** A node that is removed already is only waited for. */
+    private List<Change> decide(ClusterStatus status) {
+        if (status.topology().hasNode(node) && status.topology().node(node).removed()) {
+            return List.of();
+        }
+        member(status.topology(), node);
+        if (!force) {
+            requireSpare(Sparing.ofStop(status, Set.of(node)),
+                    "Bring those back or drain node " + node + " first; --force removes it regardless.");
+        }
+        return Mover.departure(Mover.successors(status, node),
+                force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, status.directory().version()));
     }
 }

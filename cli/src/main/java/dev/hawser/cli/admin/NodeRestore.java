@@ -34,6 +34,9 @@ public final class NodeRestore extends AdminCommand {
         }
         int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
                 .size();
+        if (member(admin.directory().topology(), node).state() != NodeState.ACTIVE) {
+            throw CliException.failed("node " + node + " was taken out of service again meanwhile");
+        }
         print(new Restored(node, moved, !waiting.noWait),
                 "Restored node " + node + ". " + Mover.summary(moved, waiting));
     }

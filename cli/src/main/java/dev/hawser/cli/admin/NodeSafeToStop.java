@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Sparing;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.topology.NodeEntry;
 import java.util.ArrayList;
@@ -39,10 +40,11 @@ public final class NodeSafeToStop extends AdminCommand {
             throw CliException.failed("no node is in zone " + zone + "; `hawser status --nodes` shows the zones");
         }
         nodes.forEach(node -> stopping.add(member(status.topology(), node).id()));
-        List<Integer> needing = status.shardsNeeding(stopping);
+        Sparing sparing = Sparing.ofStop(status, stopping);
+        List<Integer> needing = sparing.shardsAtRisk();
         print(new Verdict(needing.isEmpty(), stopping, needing), needing.isEmpty()
                 ? "It is safe to stop " + Names.nodes(stopping) + "."
-                : "Not safe: " + withoutMajority(status, stopping, needing) + ".");
+                : "Not safe: " + sparing.describe() + ".");
         if (!needing.isEmpty()) {
             exitFailed();
         }

@@ -15,6 +15,8 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.trust.ClusterMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,6 +37,10 @@ final class Rotation {
      * @param unconfirmed the nodes through which a client could still believe an old key, as they have not heard
      */
     record Remaining(List<Integer> nodes, List<Integer> shards, Set<Integer> unconfirmed) {
+        Remaining withNodes(Stream<Integer> more) {
+            return new Remaining(Stream.concat(nodes.stream(), more).distinct().sorted().toList(), shards, unconfirmed);
+        }
+
         boolean none() {
             return nodes.isEmpty() && shards.isEmpty() && unconfirmed.isEmpty();
         }
@@ -42,6 +48,7 @@ final class Rotation {
 
     /** Keeps an order inside one entry's limit. Each order has every node and client check new routes, so few are best. */
     private static final int ORDER_BYTES = 768 << 10;
+    private static final Duration ROUTES_PATIENCE = Duration.ofSeconds(5);
     private static final int MOST_UNRECORDED_KEYS = 1000;
 
     private final Admin admin;
@@ -88,33 +95,49 @@ final class Rotation {
 
     /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
     void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
+        unissued.addAll(nodes);
         Map<Integer, KeyRequest> next = Admin.await(admin.calls().callEach(
-                nodes.stream().filter(status.reports()::containsKey).toList(), AdminClient.NEXT_KEYS,
-                KeyRequest::decode))
-                .given();
-        List<Change.IssueKey> changes = new ArrayList<>();
-        for (int id : nodes) {
-            NodeEntry node = status.topology().node(id);
-            KeyRequest request = next.get(id);
-            NodeStatus report = status.reports().get(id);
-            if (request == null || report == null) {
-                unissued.add(id);
-            } else {
-                List<String> approved = given != null
-                        ? given
-                        : HttpsNames.approved(status.topology(), id, request.inUse());
-                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report),
-                        request.keys(), approved);
-                names.addAll(approved);
+                withProvenFloors(status.topology(), nodes.stream().filter(status.reports()::containsKey).toList()),
+                AdminClient.NEXT_KEYS, KeyRequest::decode)).given();
+        List<IssuedKey> keys = new ArrayList<>();
+        new TreeMap<>(next).forEach((id, request) -> keys.add(issue(admin, authority, status.topology().node(id),
+                rankInUse(status.topology(), id, status.reports().get(id)), request.keys(),
+                given != null ? given : HttpsNames.approved(status.topology(), id, request.inUse()))));
+        int keysPerOrder = ORDER_BYTES / keys.stream().mapToInt(each -> each.encode().length).max().orElse(1);
+        for (int from = 0; from < keys.size(); from += keysPerOrder) {
+            List<IssuedKey> some = keys.subList(from, Math.min(keys.size(), from + keysPerOrder));
+            Judgement<Change.IssueKey> issue = Judgement.order(admin, () -> status.at(admin.directory()),
+                    now -> some.stream().filter(key -> isUnchanged(key, status.topology(), now.topology()))
+                            .map(Change.IssueKey::new).toList());
+            for (Change.IssueKey change : issue.changes()) {
+                int id = change.key().keyCertificate().node();
+                names.addAll(HttpsNames.of(change.key()));
                 unissued.remove(id);
-                goals.put(id, issued.rank());
-                changes.add(new Change.IssueKey(issued));
+                goals.put(id, change.key().rank());
             }
         }
-        int keysPerOrder = ORDER_BYTES / changes.stream().mapToInt(each -> each.key().encode().length).max().orElse(1);
-        for (int from = 0; from < changes.size(); from += keysPerOrder) {
-            admin.order(changes.subList(from, Math.min(changes.size(), from + keysPerOrder)));
+    }
+
+    /** Until the client's routes show a revocation, whoever holds the revoked key could answer, and get a new one. */
+    private List<Integer> withProvenFloors(Topology topology, List<Integer> nodes) throws InterruptedException {
+        Deadline deadline = new Deadline(ROUTES_PATIENCE);
+        while (true) {
+            ClusterMap map = admin.client().provenMap();
+            List<Integer> proven = nodes.stream()
+                    .filter(id -> map != null && map.keyFloor(id) >= topology.node(id).keyFloor()).toList();
+            if (proven.size() == nodes.size() || !deadline.pause()) {
+                return proven;
+            }
+            admin.calls().refreshQuorum();
         }
+    }
+
+    /** A node that was revoked, moved or given another key since it was asked must be asked again. */
+    private static boolean isUnchanged(IssuedKey key, Topology asked, Topology now) {
+        NodeEntry before = asked.node(key.keyCertificate().node());
+        NodeEntry after = now.node(before.id());
+        return before.spec().equals(after.spec()) && before.newestRank() == after.newestRank()
+                && (before.keyFloor() == after.keyFloor() || after.keyFloor() == after.newestRank());
     }
 
     /** Also waits for keys that an earlier run issued. */

@@ -188,9 +188,10 @@ class HttpsNetworkTest {
     @Test
     @ExtendWith(ShortWaits.class)
     void anAddedNodeGetsTheNamesThatMostOthersHave(@TempDir Path dir) throws Exception {
-        try (var grown = new OperatedCluster(dir, 3, 1, Map.of())) {
+        try (var grown = new OperatedCluster(dir, 3, 1, Map.of("https-names", "front.example.net"))) {
+            // Node 2's names are only in its bundle, and node 1's in the directory.
             grown.ok("keys rotate --node 1 --https-names front.example.net,own.example.net");
-            grown.ok("keys rotate --node 2 --https-names front.example.net");
+            grown.ok("keys rotate --node 3 --https-names other.example.net");
             grown.ok("node add --host 127.0.0.1 --zone x --port " + grown.sparePort + " --out " + grown.bundle(4));
             grown.start(4);
             assertTrue(grown.running(4).keys().names("front.example.net"));

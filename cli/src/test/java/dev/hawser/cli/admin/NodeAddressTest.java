@@ -81,16 +81,18 @@ class NodeAddressTest {
             moveAll(cluster, "127.0.0.2");
             cluster.start(1, 2, 3);
             for (int node = 1; node <= 3; node++) {
-                JsonNode moved = cluster.ok("node address " + node + " --host 127.0.0.2" + node + " --json").json();
-                assertEquals(node == 3, moved.get("recorded").asBoolean(), moved.toString());
+                OperatedCluster.Ran moved = cluster
+                        .run("node address " + node + " --host 127.0.0.2" + node + " --json");
+                assertEquals(node == 3, moved.json().get("recorded").asBoolean(), moved.toString());
+                assertEquals(node == 3 ? 0 : 1, moved.exit());
             }
             cluster.awaitAtRest();
             assertServedAt(cluster, 3, "127.0.0.2");
 
             moveAll(cluster, "127.0.0.3");
             cluster.start(1, 2);
-            cluster.ok("node address 1 --host 127.0.0.31");
-            assertTrue(cluster.ok("node address 2 --host 127.0.0.32").out().contains("waits for node 3"));
+            cluster.refused("node address 1 --host 127.0.0.31", "not recorded yet");
+            cluster.refused("node address 2 --host 127.0.0.32", "waits for node 3");
             cluster.ok("node vouch 1");
             cluster.ok("node vouch 2");
             assertCertified(cluster.ok("node address 2 --host 127.0.0.32 --json").json());
@@ -102,6 +104,13 @@ class NodeAddressTest {
             try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
                 assertEquals(event, client.read("acme", "s", ReadOptions.forward()).events().getFirst().event());
             }
+        }
+    }
+
+    @Test
+    void aReportThatCameByRollCallIsNoArrival(@TempDir Path dir) throws Exception {
+        try (OperatedCluster cluster = new OperatedCluster(dir, 33, 1, Map.of("failure-timeout", "5s"))) {
+            assertTrue(cluster.ok("node address 33 --host 127.0.0.99").out().contains("does not answer there yet"));
         }
     }
 

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.api.KeyRank;
+import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +88,35 @@ class RotationTest {
             cluster.ok("keys enrol --node 5");
             cluster.stop(1);
             cluster.await("node 5 counts", () -> cluster.run("node safe-to-stop 2").exit() == 0);
+        }
+    }
+
+    @Test
+    void aRotationThatRetiresNoAuthorityIsNoSuccess() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.stop(3);
+            cluster.refused("keys rotate --authority --timeout 1", "Still on old keys");
+            cluster.ok("node remove 3");
+            cluster.awaitAtRest();
+            cluster.refused("keys rotate --authority", "No new authority was made");
+            assertEquals(2, cluster.ok("keys rotate --authority --json").json().get("authority").asInt());
+        }
+    }
+
+    @Test
+    void aRevocationReachesTheKeyOfABundleThatNeverStarted() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of())) {
+            String add = "node add --host 127.0.0.1 --zone z --out ";
+            cluster.ok(add + cluster.bundle(2) + " --port " + cluster.sparePort);
+            cluster.start(2);
+            cluster.ok("node drain 1");
+            cluster.ok("node remove 1");
+            cluster.ok("keys rotate --all");
+            cluster.ok(add + cluster.bundle(3) + " --port " + Ports.freeBase(1));
+            cluster.ok("keys revoke --node 3");
+            cluster.start(3);
+            assertTrue(cluster.running(3).keys().rank() > KeyRank.of(0, 1), "the bundle's key is not of epoch 1");
+            assertTrue(cluster.running(3).keys().rank() < cluster.running(2).engine().directory().keyFloor(3));
         }
     }
 }

@@ -7,11 +7,13 @@ import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A node's configuration file. Relative paths in it start at the file's folder, which is the node's {@link Bundle}.
@@ -32,9 +34,12 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
         int networkThreads, double cores, int leaderRate, long localRetentionBytes, HttpsSettings https) {
     public static final String FILE_NAME = "node.conf";
 
-    private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
-            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores",
-            "leader-rate", "local-retention", HttpsSettings.CERTIFICATE, HttpsSettings.KEY, HttpsSettings.NAMES);
+    private static final List<String> TUNING = List.of("memory", "failure-timeout", "repair-grace", "network-threads",
+            "cores", "leader-rate", "local-retention");
+    private static final List<String> HTTPS_FILES = List.of(HttpsSettings.CERTIFICATE, HttpsSettings.KEY);
+    private static final List<String> NAMES = Stream.of(
+            List.of("node", "cluster", "listen-peer", "listen-client", "listen-http", "data", "pid-file", "seeds"),
+            TUNING, HTTPS_FILES, List.of(HttpsSettings.NAMES)).flatMap(List::stream).toList();
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
     private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
@@ -77,6 +82,19 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.optional("leader-rate", value -> number(value, 0, 10_000_000), 0),
                 settings.optional("local-retention", NodeConfig::retention, 0L),
                 HttpsSettings.read(file, settings));
+    }
+
+    /** The lines of a node's file that suit another node on its machine too. */
+    public static Map<String, String> sharedSettings(Path file) throws IOException {
+        SettingsFile settings = new SettingsFile(file, "node configuration", NAMES);
+        Map<String, String> lines = new HashMap<>();
+        for (String name : TUNING) {
+            settings.all(name, value -> value).forEach(value -> lines.put(name, value));
+        }
+        for (String name : HTTPS_FILES) {
+            settings.all(name, file.toAbsolutePath()::resolveSibling).forEach(path -> lines.put(name, path.toString()));
+        }
+        return lines;
     }
 
     public Bundle bundle() {

@@ -1,0 +1,72 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
+import dev.hawser.admin.Sparing;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * An order that follows from a look at the cluster, and holds only if no other has changed the nodes, keys or shards
+ * since. If one has, it looks and decides again.
+ *
+ * @param status the look that counted
+ * @param index of the order, or 0 if that look called for none
+ */
+record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long index) {
+    private static final int MOST_LOOKS = 8;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    static <C extends Change> Judgement<C> order(Admin admin, Function<ClusterStatus, List<C>> decide)
+            throws InterruptedException {
+        return order(admin, admin::status, decide);
+    }
+
+    /** A look that gives members which are about to count a few seconds to do so. */
+    static ClusterStatus patientLook(Admin admin, Function<ClusterStatus, Sparing> sparing)
+            throws InterruptedException {
+        Deadline deadline = new Deadline(PATIENCE);
+        ClusterStatus status;
+        do {
+            status = admin.status();
+        } while (sparing.apply(status).mayPass() && deadline.pause());
+        return status;
+    }
+
+    /** {@code decide} refuses by throwing. */
+    static <C extends Change> Judgement<C> order(Admin admin, Waiting.Look<ClusterStatus> look,
+            Function<ClusterStatus, List<C>> decide) throws InterruptedException {
+        for (int looks = 1;; looks++) {
+            ClusterStatus status = look.get();
+            List<C> changes = decide.apply(status);
+            if (changes.isEmpty()) {
+                return new Judgement<>(status, changes, 0);
+            }
+            Change premise = new Change.Premise(status.topology().asOrdered());
+            // Below the third level the directory checks no premise, so it is checked here, as late as can be.
+            boolean named = status.level() >= Build.THIRD_LEVEL;
+            String refusal = "other orders keep changing the nodes, keys or shards; run the command again";
+            if (named || holds(admin, premise)) {
+                Outcome outcome = admin.submit(Admin.draft(
+                        named ? Stream.<Change>concat(Stream.of(premise), changes.stream()).toList() : changes));
+                if (outcome.refusal() == null) {
+                    return new Judgement<>(status, changes, outcome.index());
+                }
+                refusal = outcome.refusal();
+            }
+            if (looks == MOST_LOOKS || holds(admin, premise)) {
+                throw CliException.failed(refusal);
+            }
+        }
+    }
+
+    private static boolean holds(Admin admin, Change premise) {
+        return premise.equals(new Change.Premise(admin.directory().topology().asOrdered()));
+    }
+}
