@@ -37,7 +37,8 @@ that its reader then had nowhere to go but the start, which may be years back. S
 
 - **Rotating the authority** would retire even the nodes that the archive never heard of. But the operator's backed-up authority would then be useless
   for the next restore, and nobody remembers that in a disaster. The era has a key floor for every id instead, 32 epochs up. Our first jump
-  was 4,096, until we read that the revocation list has a line for each epoch of each node.
+  was 4,096, until we read that the revocation list has a line for each epoch of each node. That left [a drill and the real restore alike](bugs/s6-drill-passes-for-the-real-restore.md),
+  so an era now has an authority that follows from the backed-up one.
 - **Reusing node ids** would let `keys enrol` bring back an old node with its lost tail.
 - **The newest era wins** was the first rule. A drill against the real archive would then make every later restore go back to the day
   of the drill, silently. Now an older era that went on past its cut means two histories, and the operator must choose.

@@ -51,7 +51,10 @@ export class Grounds {
     const what = `the checkpoint of shard ${claim.shard}`;
     const voters = this.#voters(claim);
     this.#requireMajority(seals, voters, this.#statement(claim), what);
-    require(this.#countInForce(voters, seals) >= this.#root.shardSigners,
+    const { seats } = this.attestation;
+    const next = seats[seats.findIndex((each) => each.voters === voters) + 1];
+    const orderedAt = next?.voters.length === 0 ? next.generation : 0n;
+    require(orderedAt > this.#root.version || this.#countInForce(voters, seals) >= this.#root.shardSigners,
       `${what} is by fewer nodes than shards have needed since they grew`);
   }
 

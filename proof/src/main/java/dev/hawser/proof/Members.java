@@ -49,16 +49,16 @@ final class Members {
     void requireSigned(Checkpoint checkpoint) {
         CheckpointBody body = checkpoint.body();
         String what = "the checkpoint on shard " + body.shard() + ", entry " + body.position().index();
-        List<Integer> voters = voters(body, what);
-        chain.requireMajority(voters, checkpoint.seals(), body.digest(evidence.cluster()), what);
-        signers.requireShard(voters, checkpoint.seals(), what);
+        Attestation.Seats seats = seats(body, what);
+        chain.requireMajority(seats.voters(), checkpoint.seals(), body.digest(evidence.cluster()), what);
+        signers.requireShard(seats.voters(), evidence.attestation().orderedAt(seats), checkpoint.seals(), what);
     }
 
     /** Requires that a majority of the checkpoint's generation answered the challenge, and none from past it. */
     void requireEnds(CheckpointBody body, String challenge, List<End> ends) {
         String what = "the end of shard " + body.shard();
         ends.forEach(end -> requireEnd(body, challenge, end));
-        List<Integer> voters = voters(body, what);
+        List<Integer> voters = seats(body, what).voters();
         List<Seal> seals = ends.stream().map(End::seal).toList();
         long signed = seals.stream().map(Seal::node).distinct().count();
         ProofException.require(signed >= Shards.majority(voters.size()),
@@ -69,7 +69,7 @@ final class Members {
     void requireEnd(CheckpointBody body, String challenge, End end) {
         String what = "the end of shard " + body.shard();
         int node = end.seal().node();
-        ProofException.require(voters(body, what).contains(node),
+        ProofException.require(seats(body, what).voters().contains(node),
                 what + " is signed by node " + node + ", which is not a member");
         chain.requireMajority(List.of(node), List.of(end.seal()), End.statement(evidence.cluster(),
                 evidence.attestation().id(), challenge, body.shard(), end.position(), end.timeMillis()), what);
@@ -79,10 +79,9 @@ final class Members {
         }
     }
 
-    private List<Integer> voters(CheckpointBody body, String what) {
+    private Attestation.Seats seats(CheckpointBody body, String what) {
         return evidence.attestation().seats().stream()
                 .filter(seats -> seats.shard() == body.shard() && seats.generation() == body.generation())
-                .findFirst().orElseThrow(() -> new ProofException(what + " is by members that nobody attested"))
-                .voters();
+                .findFirst().orElseThrow(() -> new ProofException(what + " is by members that nobody attested"));
     }
 }

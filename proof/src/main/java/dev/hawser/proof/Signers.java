@@ -44,10 +44,13 @@ record Signers(Retirements known) {
                         what + " is by fewer nodes than the directory has needed since it grew" + REISSUE));
     }
 
-    /** So does a past generation of a shard, about which the directory's old statement still verifies. */
-    void requireShard(List<Integer> voters, List<Seal> seals, String what) {
+    /**
+     * So does a past generation of a shard, about which the directory's old statement still verifies. One that was ordered
+     * after the root was made is not past.
+     */
+    void requireShard(List<Integer> voters, long orderedAt, List<Seal> seals, String what) {
         requireMajority(voters, seals, what);
-        ProofException.require(count(voters, seals) >= known.shardSigners(),
+        ProofException.require(orderedAt > known.version() || count(voters, seals) >= known.shardSigners(),
                 what + " is by fewer nodes than shards have needed since they grew" + REISSUE);
     }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +157,23 @@ class RetiredKeysTest {
                 verifiers.assertRefused("by fewer nodes than shards have needed", root, receipt(alone));
             }
         }
+    }
+
+    @Test
+    void aRootFromWhenShardsWereLargerTakesOnlyTheSmallerGenerationsThatWereOrderedAfterIt() throws Exception {
+        List<Integer> alone = List.of(11);
+        Retirements known = world.retirements(Map.of());
+        Retirements grown = new Retirements(known.version(), 0, Map.of(), known.authorityKeys(),
+                known.directoryMembers(), 0, 0, 3);
+        IntFunction<byte[]> orderedAt = version -> ReceiptJson
+                .encode(Receipt.of(entry, 1, world.checkpoint(entry, 2, alone),
+                        world.evidence(
+                                List.of(new Attestation.Seats(entry.shard(), 2, alone),
+                                        new Attestation.Seats(entry.shard(), version, List.of())),
+                                world.directoryMembers)));
+        verifiers.assertHolds(grown, orderedAt.apply((int) grown.version() + 1));
+        verifiers.assertRefused("by fewer nodes than shards have needed", grown,
+                orderedAt.apply((int) grown.version()));
     }
 
     private Delta nextDelta(List<Integer> signers) {

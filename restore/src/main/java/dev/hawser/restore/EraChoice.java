@@ -19,20 +19,17 @@ import org.jspecify.annotations.Nullable;
  * after a drill had restored it. Only the operator knows which of those is real.
  */
 public final class EraChoice {
-    /** An era's number is the high part of its first term. No shard has so many elections that it reaches the next. */
-    private static final int TERM_BITS = 32;
-
     private EraChoice() {}
 
     /** 0 for a cluster that was never restored. */
     public static int number(long term) {
-        return (int) (term >>> TERM_BITS);
+        return (int) (term >>> Era.TERM_BITS);
     }
 
     /** Above every era in the archive. The rest is drawn, so that restores from two copies share no term. */
     static long nextTerm(ObjectStore store, long parent, RandomGenerator random) {
         long newest = Fetch.patiently(() -> Catalog.all(store)).stream().mapToLong(Catalog::era).max().orElse(0);
-        return ((number(Math.max(newest, parent)) + 1L) << TERM_BITS) + random.nextLong(1L << (TERM_BITS - 2));
+        return ((number(Math.max(newest, parent)) + 1L) << Era.TERM_BITS) + random.nextLong(1L << (Era.TERM_BITS - 2));
     }
 
     /** Throws {@link RestoreException} if the era is not there, or if the choice leaves two histories. */

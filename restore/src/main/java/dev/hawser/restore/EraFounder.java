@@ -6,16 +6,20 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
@@ -50,6 +54,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Clients and verifiers follow the directory only through hand-overs by its members, and those are gone. So the
  * authority enrols a key for each, uses it once and forgets it. That is no new power, since it could always enrol any
  * key, and the order retires those keys too. No client or verifier needs a rule for restores: journal/restore.md.
+ *
+ * <p>The era has an authority of its own, which enrols its nodes. Two restores from copies of one archive give their
+ * nodes the same ids and ranks, and only that tells a drill from the real one.
  */
 public final class EraFounder {
     /** For rotations that never reached the archive. Each adds a line for every node to the revocation list. */
@@ -84,18 +91,41 @@ public final class EraFounder {
     }
 
     /** Of the new nodes' keys. */
-    public int keyEpoch() {
-        return keyEpoch;
+    public long keyRank() {
+        return KeyRank.of(authority + 1, keyEpoch);
+    }
+
+    /** The key of the era's authority. */
+    public SigningKey heir() {
+        return heir(authorityKey, term);
+    }
+
+    /** It follows from the key before it, so a backup from before a restore still serves for the next. */
+    private static SigningKey heir(SigningKey predecessor, long term) {
+        return SigningKey.fromSeed(Sha256.of(Domain.ERA_SECRET.begin().number(term), predecessor.seed()).toBytes());
+    }
+
+    /** The key of a directory's newest authority, if it is among these or follows from one. Otherwise null. */
+    public static @Nullable SigningKey newestAuthority(Directory directory, List<SigningKey> held) {
+        List<VerifyingKey> named = directory.topology().authorities().stream().map(AuthorityKey::key).toList();
+        List<SigningKey> known = new ArrayList<>(held);
+        for (Era era : directory.eras().all()) {
+            known.addAll(known.stream().map(key -> heir(key, era.term()))
+                    .filter(key -> named.contains(key.publicKey())).toList());
+        }
+        return known.stream().filter(key -> key.publicKey().equals(named.getLast())).findFirst().orElse(null);
     }
 
     /**
      * It writes nothing.
      *
      * @param nodes in the order of their ids, from {@link #firstNodeId}
+     * @param root the TLS root of the era's authority, in DER
      * @param cuts of shards 0, 1, 2 and so on
      * @param also more changes for the order, such as where the restored cluster finds the archive
      */
-    public Restored found(List<NodeSpec> nodes, IntFunction<Signer> signers, List<Cut> cuts, List<Change> also,
+    public Restored found(List<NodeSpec> nodes, IntFunction<Signer> signers, byte[] root, List<Cut> cuts,
+            List<Change> also,
             String actor, long timeMillis) {
         LogPosition directoryEnd = archived.directory().position();
         Genesis layout = layout(nodes);
@@ -109,8 +139,14 @@ public final class EraFounder {
             named.add(new Era.Cut(end.index(), Id128.of(openings.getLast().end().hash()), voters));
         });
         Era era = new Era(term, KeyRank.of(authority, keyEpoch), nodes, named);
-        SignedCommand order = new SignedCommand(Id128.random(random), actor, timeMillis,
-                Stream.concat(Stream.of(new Change.BeginEra(era)), also.stream()).toList());
+        // All in one order, since the old cluster refuses that whole, and would take the authority by itself.
+        List<Change> changes = new ArrayList<>(List.of(
+                new Change.PublishAuthority(
+                        AuthorityKey.ofEra(cluster, authorityKey, authority + 1, heir().publicKey(), root)),
+                new Change.BeginEra(era)));
+        nodes.forEach(node -> changes.add(new Change.RetireKeys(node.id(), keyRank())));
+        changes.addAll(also);
+        SignedCommand order = new SignedCommand(Id128.random(random), actor, timeMillis, changes);
 
         List<SealedBatch> log = resealedLog();
         Entry opening = openings.getFirst().first();
@@ -152,7 +188,7 @@ public final class EraFounder {
         List<Vote> votes = voters.stream()
                 .map(node -> new Vote(founding, signers.apply(node).seal(ballot.digest(cluster, founding)))).toList();
         Configuration members = new Configuration(generation, voters, generation, voters, false, voters.stream()
-                .map(node -> new Configuration.Member(node, founding.incarnationId(), KeyRank.of(authority, keyEpoch)))
+                .map(node -> new Configuration.Member(node, founding.incarnationId(), keyRank()))
                 .toList());
         long orderedAt = archived.directory().version() + 2;
         return sealed(new Entry(cluster, shard, term, end.index() + 1, end.hash(),

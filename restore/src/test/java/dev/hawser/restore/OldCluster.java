@@ -86,11 +86,12 @@ final class OldCluster {
     }
 
     Signer signer(int node, int epoch) {
-        return signers.computeIfAbsent(List.of(node, epoch), _ -> {
-            SigningKey key = SigningKey.generate(random);
-            return new Signer(cluster,
-                    KeyCertificate.issue(cluster, authority, node, KeyRank.of(0, epoch), key.publicKey()), key);
-        });
+        return signers.computeIfAbsent(List.of(node, epoch), _ -> enrolled(authority, node, KeyRank.of(0, epoch)));
+    }
+
+    private Signer enrolled(SigningKey by, int node, long rank) {
+        SigningKey key = SigningKey.generate(random);
+        return new Signer(cluster, KeyCertificate.issue(cluster, by, node, rank, key.publicKey()), key);
     }
 
     private List<Seal> seals(Hash statement) {
@@ -137,9 +138,11 @@ final class OldCluster {
 
     /** Begins an era on so many nodes, and adds it to the archive. */
     Restored restore(ArchivedDirectory archived, HistoryChoice choice, int nodes) {
-        EraFounder founder = new EraFounder(archived, 0, authority, random);
+        EraFounder founder = new EraFounder(archived, archived.directory().topology().authorities().size() - 1,
+                EraFounder.newestAuthority(archived.directory(), List.of(authority)), random);
         CutFinder finder = new CutFinder(archived, Retirements.NONE, choice, true, _ -> {});
-        Restored restored = founder.found(specs(founder.firstNodeId(), nodes), node -> signer(node, founder.keyEpoch()),
+        Restored restored = founder.found(specs(founder.firstNodeId(), nodes),
+                node -> enrolled(founder.heir(), node, founder.keyRank()), new byte[0],
                 List.of(finder.find(0), finder.find(1)),
                 List.of(new Change.SetArchive(ArchiveLocation.folder("/archive"))), "operator", 2);
         restored.publish(archived.catalog().store(), random);

@@ -151,6 +151,7 @@ class RestoreTest {
 
         Directory second = restore(directory(), 1).directory();
         assertEquals(2, EraChoice.number(second.eras().term()));
+        assertFalse(second.eras().passOverAnother());
         assertEquals(last.end().index(), second.eras().all().getLast().cut(0).index());
         assertNull(second.eras().loser(0, 1, last.end().index()));
         assertNotNull(second.eras().loser(0, first.eras().term(), last.end().index() + 1));
@@ -217,6 +218,7 @@ class RestoreTest {
         Restored real = restore(EraChoice.read(store, old.cluster, new HistoryChoice(0, List.of(), null)), 3);
         assertEquals(later.end(), real.cuts().getFirst().end());
         assertEquals(2, EraChoice.number(real.directory().eras().term()));
+        assertTrue(real.directory().eras().passOverAnother());
         assertRefused("two histories", this::directory);
     }
 
@@ -228,6 +230,7 @@ class RestoreTest {
         old.submit(order.unsequenced().events().getFirst().data());
         assertTrue(old.directory.audit().getLast().refusal().contains("only in the cluster that was restored"));
         assertEquals(3, old.directory.topology().members().size());
+        assertEquals(1, old.directory.topology().authorities().size());
     }
 
     @Test

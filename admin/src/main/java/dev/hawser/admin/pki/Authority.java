@@ -37,12 +37,12 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
     public static final Duration NODE_CERTIFICATE_LIFE = Duration.ofDays(820);
 
     public static Authority create() {
-        return generate(0);
+        return of(0, SigningKey.generate(SecretKeys.RANDOM));
     }
 
-    private static Authority generate(int epoch) {
+    /** With a new CA that no other certifies, so that whoever trusts an earlier authority refuses its nodes. */
+    public static Authority of(int epoch, SigningKey signingKey) {
         KeyPair pair = SecretKeys.tlsPair();
-        SigningKey signingKey = SigningKey.generate(SecretKeys.RANDOM);
         // Naming the Ed25519 key makes ca.pem a trust root for offline proofs as well.
         X500Principal name = new X500Principal(
                 "CN=Hawser authority " + epoch + ",OU=" + signingKey.publicKey().bits());
@@ -51,7 +51,7 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
 
     /** A new authority to succeed this one. */
     public Authority next() {
-        Authority next = generate(epoch + 1);
+        Authority next = of(epoch + 1, SigningKey.generate(SecretKeys.RANDOM));
         List<X509Certificate> chain = Stream.concat(Stream.of(Certificates.cross(this, next.ca)), crossChain.stream())
                 .limit(Trust.MAX_CHAIN - 1).toList();
         return new Authority(next.epoch, next.signingKey, next.caKey, next.ca, chain);

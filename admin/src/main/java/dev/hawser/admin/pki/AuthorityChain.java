@@ -2,6 +2,7 @@ package dev.hawser.admin.pki;
 
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.transport.Der;
 import dev.hawser.wire.MalformedException;
 import java.security.GeneralSecurityException;
@@ -18,11 +19,18 @@ public final class AuthorityChain {
     public static boolean holds(Genesis genesis, List<AuthorityKey> authorities, Authority held) {
         if (authorities.size() <= held.epoch()
                 || !Arrays.equals(authorities.getFirst().certificate(), genesis.authority().certificate())
+                || !authorities.getFirst().key().equals(genesis.authority().key())
                 || !Arrays.equals(authorities.get(held.epoch()).certificate(), Der.bytes(held.ca()))) {
             return false;
         }
         return IntStream.range(1, authorities.size())
-                .allMatch(epoch -> certifies(authorities.get(epoch - 1), authorities.get(epoch)));
+                .allMatch(epoch -> follows(genesis, authorities.get(epoch - 1), authorities.get(epoch)));
+    }
+
+    private static boolean follows(Genesis genesis, AuthorityKey earlier, AuthorityKey later) {
+        KeyCertificate succession = later.succession();
+        return succession != null && earlier.key().signed(succession.digest(genesis.cluster()), succession.signature())
+                && (later.isOfEraAfter(earlier.key()) || certifies(earlier, later));
     }
 
     private static boolean certifies(AuthorityKey earlier, AuthorityKey later) {

@@ -141,7 +141,8 @@ public final class ClusterRestore extends HawserCommand {
                 + Names.nodes(nodes.stream().map(ClusterInitCommand.Placed::id).toList())
                 + ". Every old node is retired."));
         lines.add((target.isLocal() ? "" : ClusterInitCommand.instructions(nodes) + stores.reminder(location))
-                + "Give clients the new addresses, and auditors the new trust.root. To use the cluster:\n"
+                + "It has a new authority: back up its admin files, update clients with `hawser trust refresh`,"
+                + " and hand out the new ca.pem and trust.root. To use the cluster:\n"
                 + "  export HAWSER_PROFILE=" + Terminal.shellWord(profile));
         print(new Result(report, era, profile.toString(), nodes, credentials), String.join("\n", lines));
     }

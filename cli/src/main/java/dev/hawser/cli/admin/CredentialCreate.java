@@ -83,7 +83,7 @@ public final class CredentialCreate extends AdminCommand {
     @Override
     protected void run(Admin admin) throws IOException, InterruptedException {
         Access access = access();
-        Profile current = admin.profile().withRetirements(ProfileFile.currentRetirements(admin));
+        Profile current = ProfileFile.current(admin, admin.directory());
         Provisioning.NewCredential created = admin.provisioning().createCredential(access, tenants(), label);
         if (out != null) {
             current.withKey(created.key()).save(out);

@@ -9,6 +9,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -52,16 +53,28 @@ final class ProfileFile {
     }
 
     /** The retirements of the latest confirmed directory, which has every order of this session. */
-    static Retirements currentRetirements(Admin admin) {
-        DirectoryView view = admin.directory();
+    private static Retirements retirements(Admin admin, DirectoryView view) {
         admin.calls().refreshQuorum();
         ClusterMap signed = admin.client().provenMap();
         return view.topology().retirements(view.version()).withRoutesVersion(signed == null ? 0 : signed.version());
     }
 
+    /**
+     * A profile with no key, whose seeds, roots and retirements are the confirmed directory's. Only the certificate is the
+     * session's own: it grants nothing, and nodes take one of any authority.
+     */
+    static Profile current(Admin admin, DirectoryView view) {
+        Topology topology = view.topology();
+        return new Profile(admin.profile().cluster(),
+                topology.active().stream().map(NodeSpec::client).limit(MOST_SEEDS).toList(),
+                topology.authorities().stream().skip(topology.authorityFloor())
+                        .map(authority -> Der.certificate(authority.certificate())).toList(),
+                admin.profile().certificate(), "", List.of(), retirements(admin, view));
+    }
+
     /** Records the current retirements, so that neither a client nor {@code verify} believes those keys. */
     static void refreshRetirements(Path file, Admin admin, Terminal terminal) {
-        Retirements current = currentRetirements(admin);
+        Retirements current = retirements(admin, admin.directory());
         try {
             update(file, profile -> profile.withRetirements(current));
         } catch (IOException e) {

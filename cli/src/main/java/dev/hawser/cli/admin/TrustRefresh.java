@@ -1,7 +1,12 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Names;
+import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +25,8 @@ public final class TrustRefresh extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws IOException {
-        Profile current = admin.profile().withRetirements(ProfileFile.currentRetirements(admin)).withKey("");
+        DirectoryView view = admin.directory();
+        Profile current = ProfileFile.current(admin, view);
         for (Path file : files) {
             if (Files.notExists(file)) {
                 current.save(file);
@@ -30,14 +36,27 @@ public final class TrustRefresh extends AdminCommand {
                 if (!old.cluster().equals(current.cluster())) {
                     throw CliException.failed(file + " is a profile of another cluster");
                 }
-                return new Profile(current.cluster(), current.seeds(), current.roots(), current.certificate(),
-                        old.key(),
-                        old.authorities(), old.retirements()).withRetirements(current.retirements());
+                // A file that is ahead was just written by another command, or is from before a restore.
+                boolean ahead = old.retirements().version() > view.version();
+                DirectoryView latest = ahead ? admin.directory() : view;
+                requireNoneRevived(file, old.retirements(), latest.topology());
+                Profile made = ahead ? ProfileFile.current(admin, latest) : current;
+                return new Profile(made.cluster(), made.seeds(), made.roots(), made.certificate(), old.key(),
+                        old.authorities(), made.retirements());
             });
         }
         List<String> names = files.stream().map(Path::toString).toList();
-        long version = current.retirements().version();
-        print(new Refreshed(names, version),
-                "Wrote " + String.join(", ", names) + ", as of directory version " + version + ".");
+        print(new Refreshed(names, view.version()),
+                "Wrote " + String.join(", ", names) + ", as of directory version " + view.version() + ".");
+    }
+
+    private static void requireNoneRevived(Path file, Retirements known, Topology topology) {
+        List<Integer> revived = topology.members().stream().filter(node -> node.keyFloor() < known.keyFloor(node.id()))
+                .map(NodeEntry::id).toList();
+        if (!revived.isEmpty()) {
+            throw CliException.failed(file + " knows as retired the keys that " + Names.nodes(revived)
+                    + " may use here, so this may be an old copy of the cluster. If it is the real one, put back or"
+                    + " restored, refresh a file that does not exist, and copy the `key` line into it");
+        }
     }
 }

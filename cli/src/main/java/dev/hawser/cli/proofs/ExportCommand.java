@@ -2,6 +2,7 @@ package dev.hawser.cli.proofs;
 
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.proof.End;
@@ -10,6 +11,7 @@ import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.trust.ProofException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -112,12 +114,16 @@ public final class ExportCommand extends HawserCommand {
         }
     }
 
-    /** Returns null if what the file has begun would not answer this command's challenge. */
+    /** Returns null if what the file has begun no longer holds, or would not answer this command's challenge. */
     private @Nullable ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {
+        if (!ExportFile.startsAt(new BufferedInputStream(Channels.newInputStream(file)))) {
+            throw CliException.failed(partial + " is not an export; move it away, or choose another --out");
+        }
         try {
-            ExportFile begun = new ExportFile(Channels.newInputStream(file), root);
+            ExportFile begun = new ExportFile(Channels.newInputStream(file.position(0)), root);
             if (!begun.checker().head().tenant().tenant().equals(tenant)) {
-                throw new ProofException("it is another tenant's");
+                throw CliException
+                        .failed("cannot resume " + partial + ": it is another tenant's; delete it to start again");
             }
             String answered = begun.checker().head().challenge();
             if (answered == null || (challenge != null && !challenge.equals(answered))) {
@@ -131,8 +137,9 @@ public final class ExportCommand extends HawserCommand {
             file.truncate(begun.checkedBytes());
             return begun.checker();
         } catch (ProofException e) {
-            throw CliException
-                    .failed("cannot resume " + partial + ": " + e.getMessage() + "; delete it to start again");
+            terminal().note("hawser: " + partial + " cannot be resumed, so the export starts again: "
+                    + Terminal.printable(String.valueOf(e.getMessage())));
+            return null;
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -33,7 +34,7 @@ public final class ReceiptCommand extends HawserCommand {
     @Nullable
     String id;
 
-    @Option(names = "--out", paramLabel = "FILE", description = "Write the receipt here (default: standard output).")
+    @Option(names = "--out", paramLabel = "FILE", description = "Write the receipt to this new file (default: standard output).")
     @Nullable
     Path out;
 
@@ -41,6 +42,9 @@ public final class ReceiptCommand extends HawserCommand {
     protected void run() throws IOException {
         if ((version == null) == (id == null) || (version != null && version < 1)) {
             throw CliException.usage("name the event by its VERSION, from 1, or by --id");
+        }
+        if (out != null && Files.isRegularFile(out) && Files.size(out) > 0) {
+            throw CliException.failed(out + " already exists; choose another --out, or delete it");
         }
         try (HawserClient client = connect(Duration.ofSeconds(20))) {
             String text = id == null

@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.client.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,8 +26,8 @@ class ArchiveVerdictsTest {
     @TempDir
     Path dir;
 
-    private String restore(Path archive, String out) throws IOException {
-        return "cluster restore --accept-loss --archive " + archive + " --inventory " + Vaults.inventory(dir)
+    private String restore(Path archive, String out, int machines) throws IOException {
+        return "cluster restore --accept-loss --archive " + archive + " --inventory " + Vaults.inventory(dir, machines)
                 + " --set memory=32MiB --out " + dir.resolve(out);
     }
 
@@ -75,6 +79,7 @@ class ArchiveVerdictsTest {
         Path insideIt = dir.resolve("inside");
         Path noTenant = dir.resolve("no-tenant");
         Path receipt = dir.resolve("receipt");
+        Path service = dir.resolve("service.profile");
         try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of())) {
             cluster.ok("archive set " + vault);
             cluster.ok("archive flush --timeout 60");
@@ -83,6 +88,9 @@ class ArchiveVerdictsTest {
             cluster.ok("tenant create acme");
             append(cluster, new byte[1]);
             cluster.ok("receipt acme s 1 --out " + receipt);
+            cluster.refused("receipt acme s 1 --out " + cluster.profile, "already exists");
+            cluster.ok("credential create acme --out " + service);
+            Path colleague = Files.copy(cluster.profile, dir.resolve("colleague.profile"));
             cluster.ok("archive flush --timeout 60");
             Vaults.copy(vault, beforeTheRotation);
             Vaults.copy(vault, noTenant);
@@ -93,9 +101,19 @@ class ArchiveVerdictsTest {
             }
             cluster.refused("archive verify " + noTenant + " --expect " + receipt, "proves tenant acme");
 
+            Path export = dir.resolve("export");
+            cluster.ok("export acme --out " + export);
+            byte[] exported = Files.readAllBytes(export);
             cluster.ok("keys rotate --all");
-            cluster.refused(restore(beforeTheRotation, "doubted"), "--accept-retired-keys");
-            cluster.ok(restore(beforeTheRotation, "doubted") + " --accept-retired-keys");
+            // An export that was interrupted before the rotation, or inside its head, starts again.
+            for (int kept : List.of(exported.length - 1, 40)) {
+                Files.delete(export);
+                Files.write(dir.resolve("export.partial"), Arrays.copyOf(exported, kept));
+                cluster.ok("export acme --out " + export);
+                cluster.ok("verify " + export);
+            }
+            cluster.refused(restore(beforeTheRotation, "doubted", 3), "--accept-retired-keys");
+            cluster.ok(restore(beforeTheRotation, "doubted", 3) + " --accept-retired-keys");
 
             cluster.stop(3);
             assertNotEquals(0, cluster.run("keys rotate --authority").exit());
@@ -104,13 +122,80 @@ class ArchiveVerdictsTest {
             cluster.start(3);
             cluster.awaitAtRest();
             cluster.ok("keys rotate --authority");
-            cluster.ok(restore(insideIt, "bundles") + " --accept-retired-keys");
+            assertEquals(0, cluster.run(colleague, new byte[0], "trust refresh " + service).exit());
+            assertEquals(Profile.load(cluster.profile).roots(), Profile.load(service).roots());
+
+            // The service hears of more versions than the restore will have.
+            for (int order = 0; order < 8; order++) {
+                cluster.ok("tenant create lost-" + order);
+            }
+            cluster.ok("trust refresh " + service);
+            cluster.ok(restore(insideIt, "bundles", 3) + " --accept-retired-keys");
         }
         try (var restored = new OperatedCluster(dir.resolve("bundles"), 3, 0)) {
             restored.start(4, 5, 6);
             restored.awaitSaying("is healthy");
             restored.ok("tenant create later");
             restored.ok("receipt acme s 1");
+            restored.ok("trust refresh " + service);
+            assertEquals(0, restored.run(service, new byte[0], "read acme s").exit());
+            restored.ok("node add --host 127.0.0.1 --zone z --port " + Ports.freeBase(1) + " --out "
+                    + dir.resolve("added"));
+        }
+    }
+
+    @Test
+    void aDrillPassesForNoOtherClusterAndItsReadersMissNothingOfTheNext() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path copy = dir.resolve("copy");
+        Path root = dir.resolve("old/trust.root");
+        Path receipt = dir.resolve("receipt");
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of())) {
+            cluster.ok("archive set " + vault);
+            cluster.ok("tenant create acme");
+            append(cluster, new byte[]{'a'});
+            cluster.ok("archive flush --timeout 60");
+            Vaults.copy(vault, copy);
+            append(cluster, new byte[]{'b'});
+            cluster.ok("archive flush --timeout 60");
+            cluster.ok("trust export --out " + dir.resolve("old"));
+            cluster.stop(1, 2, 3);
+
+            cluster.ok(restore(copy, "drill", 1));
+            Vaults.copy(vault, copy);
+            cluster.ok(restore(copy, "next", 1) + " --era 0");
+            cluster.ok(restore(vault, "real", 1));
+            // The files from before a restore serve for the one after it.
+            cluster.ok(restore(vault, "again", 1));
+        }
+        String cursor;
+        try (var drill = new OperatedCluster(dir.resolve("drill"), 1, 0)) {
+            drill.start(4);
+            drill.awaitAtRest();
+            for (int event = 0; event < 10; event++) {
+                append(drill, new byte[]{'d'});
+            }
+            cursor = drill.ok("read acme --json").json().get("cursor").asText();
+            drill.ok("receipt acme s 2 --out " + receipt);
+            drill.refused("verify " + receipt + " --trust " + dir.resolve("real/trust.root"),
+                    "not the one that the trust root names");
+            // Nor does a root from when shards had more members than now refuse what is newer.
+            drill.ok("verify " + receipt + " --trust "
+                    + Files.writeString(root, "shard-signers = 2\n", StandardOpenOption.APPEND));
+
+            for (String other : List.of("old", "real")) {
+                Path astray = dir.resolve(other + "-astray.profile");
+                Profile.load(dir.resolve(other + "/admin.profile")).withSeeds(Profile.load(drill.profile).seeds())
+                        .save(astray);
+                OperatedCluster.Ran read = drill.run(astray, new byte[0], "read acme s");
+                assertTrue(read.exit() == 1 && read.err().contains("authority"), read::toString);
+            }
+        }
+        try (var next = new OperatedCluster(dir.resolve("next"), 1, 0)) {
+            next.start(4);
+            next.awaitAtRest();
+            next.refused("read acme --cursor " + cursor, "a restore lost");
+            assertEquals("ab", next.ok("read acme --raw --accept-loss --cursor " + cursor).out());
         }
     }
 
@@ -120,7 +205,7 @@ class ArchiveVerdictsTest {
         assertEquals(0, new ProcessBuilder("tar", "-xzf", "../compat/archive-3-with-test-keys.tar.gz", "-C",
                 dir.toString()).start().waitFor());
         try (var lost = new OperatedCluster(dir, 1, 0)) {
-            lost.ok(restore(dir.resolve("archive"), "bundles") + " --expect " + dir.resolve("globex.export"));
+            lost.ok(restore(dir.resolve("archive"), "bundles", 3) + " --expect " + dir.resolve("globex.export"));
         }
         try (var restored = new OperatedCluster(dir.resolve("bundles"), 3, 0)) {
             restored.start(8, 9, 10);

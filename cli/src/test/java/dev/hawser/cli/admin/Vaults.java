@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 final class Vaults {
     private Vaults() {}
 
-    /** Of three machines, in this folder. */
-    static Path inventory(Path dir) throws IOException {
-        int base = Ports.freeBase(3);
-        return Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, 3)
+    /** Of so many machines, in this folder. */
+    static Path inventory(Path dir, int machines) throws IOException {
+        int base = Ports.freeBase(machines);
+        return Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, machines)
                 .mapToObj(n -> "127.0.0.1,zone-" + n + "," + (base + n * Ports.PER_NODE) + "\n")
                 .collect(Collectors.joining("", "host,zone,port\n", "")));
     }

@@ -73,9 +73,11 @@ public final class ReadAhead {
                 return sender.send(request);
             }
             Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.shard());
-            // No replica has compared a guess with what this reader saw, so the page itself must show it.
+            // No replica has compared a guess with what this reader saw, so the page itself must show it. Only a node can
+            // judge a place that has no fingerprint, since that is lost if it is past a restore's cut.
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
-                    && feed.seen().matches(held.anchorAt(feed.seen().index()))
+                    && feed.seen().fingerprint() != Anchor.UNKNOWN
+                    && feed.seen().equals(held.anchorAt(feed.seen().index()))
                             ? CompletableFuture.completedFuture(held)
                             : sender.send(feed).thenApply(reply -> {
                                 if (reply instanceof Reply.FeedPage page) {

@@ -69,6 +69,21 @@ class ReadAheadTest {
     }
 
     @Test
+    void aPlaceWithNoFingerprintIsLeftToTheNodeThoughItsPageIsHeld() {
+        Reply lost = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "past the cut");
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            return CompletableFuture
+                    .completedFuture(feed.waitMillis() == 0 && feed.seen().fingerprint() == Anchor.UNKNOWN
+                            ? lost
+                            : page(feed.after(), feed.after() + 10, true));
+        });
+        ask(ahead, "a", 0, 20);
+        ask(ahead, "a", 10, 20);
+        assertEquals(lost, ahead.send(new Request.Feed("a", "t", null, 0, 20, 20, 0)).join());
+    }
+
+    @Test
     void readersShareOneBudgetWhichComesBackWhenTheyLeave() throws InterruptedException {
         List<CompletableFuture<Reply>> guesses = new ArrayList<>();
         Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
@@ -116,13 +131,18 @@ class ReadAheadTest {
     }
 
     private static Reply.FeedPage ask(Feeds.Sender sender, String key, long after, int limit) {
-        return (Reply.FeedPage) sender.send(new Request.Feed(key, "t", null, 0, after, limit, 0)).join();
+        return (Reply.FeedPage) sender.send(new Request.Feed(key, "t", null, 0, after, limit, 0, anchor(after))).join();
+    }
+
+    private static Anchor anchor(long index) {
+        return new Anchor(index, 1);
     }
 
     /** Each append has two events. */
     private static Reply.FeedPage page(long after, long through, boolean more) {
         return new Reply.FeedPage(LongStream.range(2 * after + 2, 2 * through + 2)
                 .mapToObj(version -> new StoredEvent("t", "s", version, version / 2, 0, Event.binary("e", "", DATA)))
-                .toList(), through, more);
+                .toList(), through, more,
+                LongStream.rangeClosed(after, through).mapToObj(ReadAheadTest::anchor).toList());
     }
 }

@@ -14,6 +14,9 @@ import java.util.List;
  * @param cuts the directory's, then those of shards 0, 1, 2 and so on
  */
 public record Era(long term, long keyFloor, List<NodeSpec> nodes, List<Cut> cuts) {
+    /** An era's number is the high part of its first term. No shard has so many elections that it reaches the next. */
+    public static final int TERM_BITS = 32;
+
     /**
      * Where one shard goes on.
      *

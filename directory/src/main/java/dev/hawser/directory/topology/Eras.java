@@ -36,6 +36,11 @@ public record Eras(List<Era> all) {
         return lowest;
     }
 
+    /** Whether a restore passed over another era, which may have parted from these anywhere. It then skips a number. */
+    public boolean passOverAnother() {
+        return term() >>> Era.TERM_BITS > all.size();
+    }
+
     /** Whether the entry at this position is the first of an era. */
     public boolean opens(int shard, LogPosition position) {
         for (Era era : all) {

@@ -2,6 +2,7 @@ package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.api.KeyRank;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
@@ -11,21 +12,21 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.NodeSpec;
-import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.EraFounder;
 import dev.hawser.restore.RestoreException;
 import dev.hawser.restore.Restored;
+import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -40,25 +41,30 @@ public final class ClusterRestorer {
     private final ArchivedDirectory archived;
 
     /**
-     * The era retires every key of an older authority, so it takes only one secret. Throws {@link RestoreException} unless
-     * {@code held} has that of the authority whose keys the archive has in use, or of a later one that it names.
+     * Throws {@link RestoreException} unless {@code held} has the archive's newest authority, or one that only restores
+     * have replaced since.
      */
     public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held) {
         this.archived = archived;
         this.admin = admin;
         cluster = archived.directory().cluster();
-        Topology topology = archived.directory().topology();
-        authority = topology.authorities().stream().skip(topology.authorityInUse())
-                .flatMap(named -> held.stream().filter(each -> each.signingKey().publicKey().equals(named.key())))
-                .max(Comparator.comparingInt(Authority::epoch))
-                .orElseThrow(() -> lacks(topology.authorityInUse(), held));
-        founder = new EraFounder(archived, authority.epoch(), authority.signingKey(), new SecureRandom());
+        int newest = archived.directory().topology().authorities().size() - 1;
+        SigningKey key = EraFounder.newestAuthority(archived.directory(),
+                held.stream().map(Authority::signingKey).toList());
+        if (key == null) {
+            throw lacks(newest, held);
+        }
+        founder = new EraFounder(archived, newest, key, new SecureRandom());
+        authority = Authority.of(newest + 1, founder.heir());
     }
 
     private static RestoreException lacks(int epoch, List<Authority> held) {
-        return new RestoreException("the archive's directory needs the secret of authority " + epoch + ", and this one"
-                + " has " + held.stream().map(Authority::epoch).toList() + "; use the authority file from "
-                + (held.getLast().epoch() > epoch ? "before" : "after") + " `hawser keys rotate --authority`");
+        return new RestoreException(
+                "the archive's directory needs the secret of its authority " + epoch + ", and this file"
+                        + " has " + held.stream().map(Authority::epoch).toList() + "; use the authority file from "
+                        + (held.getLast().epoch() < epoch
+                                ? "after `hawser keys rotate --authority`"
+                                : "before the rotation or the restore that made this one"));
     }
 
     /**
@@ -73,7 +79,7 @@ public final class ClusterRestorer {
         List<NodeSpec> nodes = IntStream.range(0, machines.size()).mapToObj(at -> machines.get(at).withId(first + at))
                 .toList();
         List<Bundle.FirstKeys> keys = nodes.parallelStream()
-                .map(node -> Bundle.FirstKeys.issue(cluster, authority, node, founder.keyEpoch(),
+                .map(node -> Bundle.FirstKeys.issue(cluster, authority, node, KeyRank.epoch(founder.keyRank()),
                         settings.apply(machines.get(node.id() - first))))
                 .toList();
         List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
@@ -83,7 +89,8 @@ public final class ClusterRestorer {
         if (fresh != null) {
             also.add(new Change.IssueCredential(Credential.of(fresh.hash(), Access.ADMIN, List.of(), "restore")));
         }
-        Restored restored = founder.found(nodes, id -> signer(keys.get(id - first)), cuts, also, actor,
+        Restored restored = founder.found(nodes, id -> signer(keys.get(id - first)), Der.bytes(authority.ca()), cuts,
+                also, actor,
                 System.currentTimeMillis());
 
         Directory directory = restored.directory();

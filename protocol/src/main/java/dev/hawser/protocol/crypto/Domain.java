@@ -47,6 +47,8 @@ public enum Domain {
     TENANT_ID("hw2.tenant-id"),
     SIGNUP("hw2.signup"),
     WARRANT("hw2.warrant"),
+    ERA_SECRET("hw3.era-secret"),
+    ERA_ROOT("hw3.era-root"),
     CHECKED("hw1.checked");
     // @formatter:on
 

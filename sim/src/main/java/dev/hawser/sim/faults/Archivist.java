@@ -3,7 +3,6 @@ package dev.hawser.sim.faults;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.directory.records.Change;
@@ -120,8 +119,9 @@ public final class Archivist {
         EraFounder founder = new EraFounder(archived, authority, world.keys.authority(authority), dice);
         List<NodeSpec> nodes = IntStream.range(0, world.shape.nodes())
                 .mapToObj(at -> Keys.spec(founder.firstNodeId() + at)).toList();
-        long rank = KeyRank.of(authority, founder.keyEpoch());
-        Restored restored = founder.found(nodes, node -> world.keys.signer(node, rank), cuts, List.of(SET), "operator",
+        world.keys.replaceAuthority(authority + 1, founder.heir());
+        Restored restored = founder.found(nodes, node -> world.keys.signer(node, founder.keyRank()), new byte[0], cuts,
+                List.of(SET), "operator",
                 0);
         restored.publish(world.archive, dice);
         world.trace(() -> "restored at " + cuts.stream().map(cut -> cut.end().index()).toList());

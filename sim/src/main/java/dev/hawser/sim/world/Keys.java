@@ -85,6 +85,13 @@ public final class Keys {
         return authorities.get(epoch);
     }
 
+    /** A restore makes its own, in place of any that the lost cluster had. */
+    public void replaceAuthority(int epoch, SigningKey key) {
+        authority(epoch);
+        authorities.set(epoch, key);
+        signers.keySet().removeIf(peer -> KeyRank.authority(peer.keyRank()) == epoch);
+    }
+
     /** A key that nobody has enrolled. */
     public SigningKey fresh() {
         List<SigningKey> pool = POOL.get();

@@ -1,0 +1,8 @@
+# An interrupted export could not start again
+
+- **Found by.** A model tester, whose part was the clients.
+- **How it showed.** After a rotation of keys, or a full disk inside the head, the same command exited 1 for ever, also with another `--challenge`, until `FILE.partial` was deleted.
+- **Cause.** `ExportCommand.resume` verified the head before it looked at the challenge, and took any failure for a reason to stop.
+- **Fix.** What no longer verifies is begun again. It still refuses a file that is not an export, or is another tenant's.
+- **Test.** `ArchiveVerdictsTest.aProvenTenantRetiredKeysAndHalfARotationAreEachJudged`.
+- **Cost.** None.
