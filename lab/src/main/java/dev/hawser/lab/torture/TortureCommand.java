@@ -64,6 +64,9 @@ public final class TortureCommand extends VerdictCommand {
     @Option(names = "--archive", description = "Nodes archive and trim, the store has faults too, and the run ends with a restore.")
     boolean archive;
 
+    @Option(names = "--s3", description = "The same, with an S3 server of its own that takes 150 ms for each call.")
+    boolean s3;
+
     @Option(names = "--scenario", paramLabel = "NAME", description = "Fixed faults instead, at the size that they need: ${COMPLETION-CANDIDATES}.")
     @Nullable
     Scenario scenario;
@@ -85,7 +88,8 @@ public final class TortureCommand extends VerdictCommand {
                 "--seconds, --shards and --rate must be at least 1");
         require(basePort >= 0 && basePort <= 65_000, "--base-port is at most 65000");
         require(dir == null || !Files.exists(dir), dir + " exists; name a new folder");
-        archive |= scenario == Scenario.ARCHIVE
+        s3 |= faults != null && faults.stream().anyMatch(FaultKind::needsS3);
+        archive |= s3 || scenario == Scenario.ARCHIVE
                 || (faults != null && faults.stream().anyMatch(FaultKind::needsArchive));
         // The shim knows a node's files by the paths that the kernel reports.
         Path folder = (dir == null ? Files.createTempDirectory("hawser-torture-") : Files.createDirectories(dir))
@@ -93,7 +97,7 @@ public final class TortureCommand extends VerdictCommand {
         Path history = folder.resolve("history.jsonl");
         terminal().note("Seed %d: %d nodes and %d shards in %s".formatted(seed, nodeCount, shardCount, folder));
         try (Recorder recorder = new Recorder(history);
-                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, archive, terminal()::note)) {
+                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, archive, s3, terminal()::note)) {
             rig.cluster.up(terminal()::progress);
             torture(rig, recorder, appendRate);
             recorder.add(new Line.End(recorder.source(), recorder.now()));
@@ -118,7 +122,9 @@ public final class TortureCommand extends VerdictCommand {
                         terminal()::note);
                 if (scenario == null) {
                     nemesis.runRandom(Objects.requireNonNullElse(faults,
-                            Stream.of(FaultKind.values()).filter(kind -> archive || !kind.needsArchive()).toList()),
+                            Stream.of(FaultKind.values())
+                                    .filter(kind -> (archive || !kind.needsArchive()) && (s3 || !kind.needsS3()))
+                                    .toList()),
                             Duration.ofSeconds(seconds));
                 } else {
                     nemesis.run(scenario);

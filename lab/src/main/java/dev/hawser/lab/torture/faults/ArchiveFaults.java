@@ -1,5 +1,6 @@
 package dev.hawser.lab.torture.faults;
 
+import dev.hawser.lab.torture.rig.S3Front;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,15 @@ final class ArchiveFaults {
             step.lingerWithWritesIfAlone();
         } finally {
             step.rig.archive().mount(true);
+        }
+    }
+
+    static void misbehave(Step step, S3Front.Mood mood) throws IOException, InterruptedException {
+        step.rig.front().set(mood);
+        try {
+            step.lingerWithWritesIfAlone();
+        } finally {
+            step.rig.front().set(S3Front.Mood.SOUND);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.lab.torture.faults;
 
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.lab.torture.rig.Rig;
+import dev.hawser.lab.torture.rig.S3Front;
 import java.io.IOException;
 import java.util.Locale;
 
@@ -36,6 +37,8 @@ public enum FaultKind {
     LYING_STORE(Group.STORE, ArchiveFaults::lie),
     SLOW_STORE(Group.STORE, ShimFaults::slowStore),
     FULL_STORE(Group.STORE, ShimFaults::fillStore),
+    HUNG_STORE(Group.STORE, step -> ArchiveFaults.misbehave(step, S3Front.Mood.HUNG)),
+    ODD_STORE(Group.STORE, step -> ArchiveFaults.misbehave(step, S3Front.Mood.ODD)),
     REVOKE(Group.ALONE, Changes::revoke),
     REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
     REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
@@ -77,12 +80,17 @@ public enum FaultKind {
         return group == Group.STORE;
     }
 
+    public boolean needsS3() {
+        return this == HUNG_STORE || this == ODD_STORE;
+    }
+
     boolean possibleOn(Rig rig) {
         return switch (this) {
             case ADD -> rig.hasSparePorts();
             case REMOVE -> rig.hasSparePorts() || rig.members().size() > Genesis.DEFAULT_REPLICAS;
             case DRAIN, REPAIR -> rig.members().size() > Genesis.DEFAULT_REPLICAS;
-            case SLOW_STORE, FULL_STORE -> rig.hasShim();
+            case SLOW_STORE, FULL_STORE -> rig.hasShim() && !rig.hasFront();
+            case HUNG_STORE, ODD_STORE -> rig.hasFront();
             default -> group != Group.SHIM || rig.hasShim();
         };
     }

@@ -64,7 +64,7 @@ public enum Scenario {
                             step -> withFramesHeld(step, held -> held.operate("keys", "rotate", "--all")))),
                     List.of(new Nemesis.Named("remove-in-flight", Scenario::removeWithFramesHeld)));
             case ARCHIVE -> Stream.of(FaultKind.FLUSH, FaultKind.LOST_STORE, FaultKind.FLUSH, FaultKind.LYING_STORE,
-                    FaultKind.FULL_STORE, FaultKind.SLOW_STORE,
+                    FaultKind.FULL_STORE, FaultKind.SLOW_STORE, FaultKind.HUNG_STORE, FaultKind.ODD_STORE,
                     FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL)
                     .filter(kind -> kind.possibleOn(rig)).map(Nemesis.Named::of)
                     .map(List::of).toList();

@@ -26,6 +26,10 @@ public final class ArchiveFolder {
         return ArchiveLocation.folder(link.toString());
     }
 
+    FolderStore store() {
+        return new FolderStore(link, "");
+    }
+
     public void mount(boolean mounted) throws IOException {
         Path next = Files.createSymbolicLink(link.resolveSibling("archive.next"), mounted ? objects : underTheMount);
         Files.move(next, link, StandardCopyOption.ATOMIC_MOVE);

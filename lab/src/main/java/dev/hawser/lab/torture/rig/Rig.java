@@ -5,14 +5,17 @@ import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.liar.Liar;
+import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,13 +50,14 @@ public final class Rig implements Closeable {
     private final ClusterSpec spec;
     private final @Nullable Shim shim;
     private final @Nullable ArchiveFolder archive;
+    private final @Nullable S3Front front;
     private final Set<Integer> members = new ConcurrentSkipListSet<>();
     private final Set<Integer> removedButRunning = new ConcurrentSkipListSet<>();
     private final Set<Integer> leaving = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Liar> liars = new ConcurrentHashMap<>();
 
     /** With a {@code basePort} of 0 it finds free ports. It starts nothing. */
-    public Rig(Path dir, int nodes, int shards, int basePort, boolean archives, Consumer<String> log)
+    public Rig(Path dir, int nodes, int shards, int basePort, boolean archives, boolean s3, Consumer<String> log)
             throws IOException, InterruptedException {
         int room = nodes + SPARE_NODES;
         folder = Files.createDirectories(dir.resolve("rig"));
@@ -62,9 +66,10 @@ public final class Rig implements Closeable {
                 .withSetsPerNode(SETS_PER_NODE)
                 .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s", "local-retention", RETENTION));
         archive = archives ? new ArchiveFolder(dir) : null;
+        front = s3 ? new S3Front(archive().store()) : null;
         shim = buildShim(folder, log);
         cluster = LocalCluster.create(dir.resolve("cluster"), spec.withAdvertised(node -> advertised(node.id())),
-                archive == null ? null : archive.location());
+                front != null ? front.location() : archive == null ? null : archive.location());
         for (int node : cluster.ids()) {
             enlist(node);
         }
@@ -110,6 +115,10 @@ public final class Rig implements Closeable {
         cluster.setJvmOptions(node, List.of("-Djdk.net.hosts.file=" + hosts, "-Xms64m", "-Xmx512m"));
         if (shim != null) {
             cluster.setEnvironment(node, shim.environmentOf(cluster.node(node), archive));
+        }
+        if (front != null) {
+            PrivateFiles.replace(new Bundle(cluster.node(node).config().resolveSibling(".")).archiveCredentials(),
+                    S3Front.CREDENTIALS.getBytes(StandardCharsets.UTF_8));
         }
         network.add(node, firstPort(node));
         members.add(node);
@@ -201,6 +210,15 @@ public final class Rig implements Closeable {
         return Objects.requireNonNull(archive);
     }
 
+    /** Whether nodes reach the archive through {@link #front}, and not as a folder. */
+    public boolean hasFront() {
+        return front != null;
+    }
+
+    public S3Front front() {
+        return Objects.requireNonNull(front);
+    }
+
     /**
      * Restores the stopped cluster's archive onto as few nodes as a shard needs. They are reached without proxies, at
      * the ports of the first old ones.
@@ -249,7 +267,7 @@ public final class Rig implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (network) {
+        try (network; front) {
             liars.keySet().forEach(this::dismissLiar);
             cluster.close();
         }
