@@ -50,7 +50,9 @@ public final class ArchiveHealth {
 
     /** For a read on behalf of a client or a peer. */
     public void failed(StoreException failure) {
-        failed(READS, failure);
+        if (!ArchiveWait.isLate(failure)) {
+            failed(READS, failure);
+        }
     }
 
     public synchronized void failed(Work work, StoreException failure) {

@@ -1,6 +1,8 @@
 package dev.hawser.engine.history;
 
 import dev.hawser.archive.store.StoreException;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,23 +12,35 @@ import org.jspecify.annotations.Nullable;
  * gets no further: an append that has been refused must never go on to commit.
  */
 final class ArchiveWait {
-    private @Nullable Runnable giveUp;
+    private static final String LATE = "a read of the archive has run out of time";
+
+    private final LongSupplier clock;
+    private @Nullable LongConsumer giveUp;
+    /** When the reader's present call to the store began; null while it is queued. */
+    private @Nullable Long calledAt;
     private boolean waiting = true;
     private boolean overdue;
 
-    ArchiveWait(Runnable giveUp) {
+    /** @param giveUp hears how long the reader has been in its present call to the store */
+    ArchiveWait(LongSupplier clock, LongConsumer giveUp) {
+        this.clock = clock;
         this.giveUp = giveUp;
     }
 
     static StoreException late() {
-        return new StoreException(StoreException.Kind.UNAVAILABLE, "the archive has not answered a read in time");
+        return new StoreException(StoreException.Kind.UNAVAILABLE, LATE);
+    }
+
+    /** The reader may have spent that time in this node's queue, or on many quick calls, so it says nothing of the store. */
+    static boolean isLate(StoreException failure) {
+        return LATE.equals(failure.getMessage());
     }
 
     /** At the deadline. */
     synchronized void expire() {
         overdue = true;
         if (waiting && giveUp != null) {
-            giveUp.run();
+            giveUp.accept(calledAt == null ? 0 : clock.getAsLong() - calledAt);
         }
     }
 
@@ -58,6 +72,7 @@ final class ArchiveWait {
     /** Returns whether there is still time. */
     private synchronized boolean setWaiting(boolean now) {
         waiting = now;
+        calledAt = now ? clock.getAsLong() : null;
         return !overdue;
     }
 

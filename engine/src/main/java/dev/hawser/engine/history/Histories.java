@@ -77,8 +77,11 @@ public final class Histories {
      *     {@link StoreException} from the call that it is in.
      */
     public boolean fetch(Payer payer, Consumer<History> reader, Runnable overdue) {
-        ArchiveWait wait = new ArchiveWait(() -> {
-            health.failed(ArchiveWait.late());
+        ArchiveWait wait = new ArchiveWait(loop.platform::nanos, nanosInCall -> {
+            if (nanosInCall >= loop.timeouts.archiveRead() / 2) {
+                health.failed(new StoreException(StoreException.Kind.UNAVAILABLE,
+                        "the archive has not answered a read in time"));
+            }
             overdue.run();
         });
         boolean queued = loop.platform.offloadArchive(payer,

@@ -1,5 +1,6 @@
 package dev.hawser.engine.directory;
 
+import static dev.hawser.engine.Fakes.fake;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hawser.api.Event;
@@ -16,8 +17,6 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.storage.Store;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,10 +24,6 @@ import org.junit.jupiter.api.Test;
 
 class StoredDeltasTest {
     private StoredDeltas deltas;
-
-    private static <T> T fake(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[]{type}, handler));
-    }
 
     /** The archive's threads read every delta that they find, while the loop adds more. */
     @Test

@@ -11,7 +11,12 @@ import org.junit.jupiter.api.Test;
 /** Either the reader goes on or the loop gives it up, and never both. */
 class ArchiveWaitTest {
     private final List<String> seen = new ArrayList<>();
-    private final ArchiveWait wait = new ArchiveWait(() -> seen.add("given up"));
+    private long now;
+    private long nanosInCall = -1;
+    private final ArchiveWait wait = new ArchiveWait(() -> now, nanos -> {
+        nanosInCall = nanos;
+        seen.add("given up");
+    });
 
     @Test
     void aReaderThatIsGivenUpInTheQueueNeverStarts() {
@@ -22,10 +27,13 @@ class ArchiveWaitTest {
 
     @Test
     void aLateAnswerOfTheStoreIsNotUsed() {
+        now = 5;
         wait.run(() -> assertThrows(StoreException.class, () -> wait.call(() -> {
+            now = 7;
             wait.expire();
             return "bytes";
         })));
+        assertEquals(2, nanosInCall);
         assertEquals(List.of("given up"), seen);
     }
 
