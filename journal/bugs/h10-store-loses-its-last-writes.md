@@ -1,0 +1,12 @@
+# H10: a shard never archived again after the store lost its last writes
+
+- **Found by.** A model tester, whose part was the stores.
+- **How it showed.** The store lost one volume with its tables, base and certificate. Every node had the events, and the shard archived and trimmed nothing more.
+- **Cause.** All work begins by reading the newest base. Only a volume could be made again, and only with its index at hand. A base names its objects by a random number, which only it held.
+- **Fix.** That number is now a hash of the volume and the base before it. A node that misses an object cuts the volume again from its log, makes the tables and the base as a draft,
+  and uploads them if the digest is the certified one (`Rewrite`). It finds older certificates in its log, and so goes back through several lost volumes.
+- **Rejected.** Remembering bases in memory fails after a restart. Certifying a second chain from an earlier base needs a new level, and would look like a fork to a restore.
+- **What is left.** A lost base cannot be made again if an earlier build wrote it, or if a bad upload had spoilt its usual name. Without the index, a volume's forms are guessed, in two
+  ways; both are wrong if its last run committed while it was being cut. The alarm then stands until the objects are put back.
+- **Test.** `FailingStoreTest.archivingGoesOnAfterTheStoreHasLostItsLastWrites`.
+- **Cost.** The leader hashes each volume once more. The format is unchanged.
