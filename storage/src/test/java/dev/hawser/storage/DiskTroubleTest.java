@@ -37,6 +37,28 @@ class DiskTroubleTest {
     }
 
     @Test
+    void aDiskThatCanMakeNoFileIsFullAndStillTakesSmallRecords() {
+        appendAndCommit(0);
+        node.tick(1);
+        node.disk.setMostFiles(node.disk.names().size());
+        for (int entry = 0; entry < 100 && node.store.health() == Store.Health.OK; entry++) {
+            appendAndCommit(0);
+            node.settle();
+        }
+        for (int term = 1; term <= 5; term++) {
+            node.tick(1);
+            assertEquals(Store.Health.FULL, node.store.health());
+            node.store.save(0, Batches.hardState(0, term, 1));
+            long ticket = node.store.flush();
+            node.settle();
+            assertTrue(node.store.synced() >= ticket, "the vote of term " + term + " is not stored");
+        }
+        node.disk.setMostFiles(Integer.MAX_VALUE);
+        node.tick(2);
+        assertEquals(Store.Health.OK, node.store.health());
+    }
+
+    @Test
     void aLackOfOpenFilesIsNoFailureOfTheDisk() {
         DiskState state = new DiskState(node.disk.mount(), 0, () -> {});
         state.fail(new FileSystemException("anchor", null, "Too many open files"));

@@ -54,6 +54,15 @@ final class Ballast {
         }
     }
 
+    /** Once it is empty, for a disk that lacks inodes. Returns false if it was gone. */
+    boolean releaseFile() throws IOException {
+        boolean exists = disk.list().contains(file);
+        if (exists) {
+            disk.delete(file);
+        }
+        return exists;
+    }
+
     /** Returns false if nothing was left. */
     boolean releaseSlice() throws IOException {
         heldBytes = -1; // An operator in search of room may have deleted the file.

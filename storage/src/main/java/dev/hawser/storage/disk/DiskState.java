@@ -53,7 +53,7 @@ public final class DiskState {
         }
         return shortOfSpace
                 ? "the disk that holds " + disk + " is full; writes resume once "
-                        + Math.ceilDiv(2 * reserveBytes, 1 << 20) + " MiB are free"
+                        + Math.ceilDiv(2 * reserveBytes, 1 << 20) + " MiB are free and files can be made"
                 : "";
     }
 
@@ -112,10 +112,17 @@ public final class DiskState {
         long free = disk.freeBytes();
         spareBytes = free - lastBallast.releasedBytes() + ballast.heldBytes() - ballast.wholeBytes() / 2;
         long toRefill = ballast.missingBytes() + lastBallast.missingBytes();
-        setShortOfSpace(free < reserveBytes + (shortOfSpace ? Math.max(reserveBytes, toRefill) : 0));
-        if (!shortOfSpace) {
+        setShortOfSpace(free < reserveBytes + (shortOfSpace ? Math.max(reserveBytes, toRefill) : 0) || !refill());
+    }
+
+    /** It can fail with bytes to spare, if the inodes have run out. */
+    private boolean refill() throws IOException {
+        try {
             lastBallast.refill();
             ballast.refill();
+            return true;
+        } catch (Disk.FullException e) {
+            return false;
         }
     }
 
@@ -134,7 +141,7 @@ public final class DiskState {
     public boolean ranOutOfSpace(boolean freesRoom) throws IOException {
         spareBytes = ballast.heldBytes() - ballast.wholeBytes() / 2;
         setShortOfSpace(true);
-        return ballast.releaseSlice() || (freesRoom && lastBallast.releaseSlice());
+        return ballast.releaseSlice() || ballast.releaseFile() || (freesRoom && lastBallast.releaseSlice());
     }
 
     private void setShortOfSpace(boolean value) {

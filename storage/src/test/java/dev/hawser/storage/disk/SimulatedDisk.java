@@ -42,6 +42,7 @@ public final class SimulatedDisk {
     private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
     private final List<NameChange> unsyncedNames = new ArrayList<>();
     private long capacity = Long.MAX_VALUE;
+    private int mostFiles = Integer.MAX_VALUE;
     private long changesLeft = Long.MAX_VALUE;
     private int mounts;
     private boolean failNextSync;
@@ -101,6 +102,11 @@ public final class SimulatedDisk {
     /** Setting it to {@link #usedBytes()} fills the disk, and {@link Long#MAX_VALUE} lifts the limit. */
     public synchronized void setCapacity(long bytes) {
         capacity = bytes;
+    }
+
+    /** As when the inodes run out. */
+    public synchronized void setMostFiles(int most) {
+        mostFiles = most;
     }
 
     public synchronized long usedBytes() {
@@ -219,6 +225,9 @@ public final class SimulatedDisk {
 
     synchronized SimulatedFile findOrCreate(int mount, String name) throws IOException {
         if (!files.containsKey(name)) {
+            if (files.size() >= mostFiles) {
+                throw new Disk.FullException("No space left on device");
+            }
             changeName(mount, new NameChange(null, name, new SimulatedFile()));
         }
         return find(mount, name);
