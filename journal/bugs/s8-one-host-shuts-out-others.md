@@ -11,6 +11,8 @@
 **Rejected.** An allowance for each stranger has no bound in all, and a common ceiling above it is reached by a few flooding hosts. Charging a known host only a tenth at first
 would have let thousands of its handshakes run at once, and evict each other.
 
+**Wrong guess.** A burst of 16 for a host that calls seldom was too few: the script's load balancer checks 20 times at once, and lost two. It is 64.
+
 **Replaced tests.** Two tests asserted that one stranger's failures refuse another. They now assert that they refuse that stranger, at the same rate.
 
 **Cost.** Strangers may cost a port 100 failed handshakes a second, not 50.

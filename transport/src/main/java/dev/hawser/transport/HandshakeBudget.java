@@ -26,9 +26,9 @@ public final class HandshakeBudget {
     public static final long REFUSED = -1;
     private static final int SUCCESSES_PER_FAILURE = 10;
     private static final int KNOWN_HOSTS = 4096;
-    /** A stranger presses once it has tried more than five times a second, after a burst of 16. */
+    /** A stranger presses once it has tried more than five times a second, after a burst of 64. */
     private static final long NANOS_EACH_TRY = TimeUnit.SECONDS.toNanos(1) / 5;
-    private static final long PRESSING_NANOS = 16 * NANOS_EACH_TRY;
+    private static final long PRESSING_NANOS = 64 * NANOS_EACH_TRY;
 
     public interface Waiter {
         InetAddress source();
@@ -81,7 +81,7 @@ public final class HandshakeBudget {
 
     private void countTry(InetAddress source, long now) {
         TokenBucket tries = strangersTries.computeIfAbsent(source, host -> new TokenBucket());
-        if (tries.debtNanos(now) < 2 * PRESSING_NANOS) {
+        if (tries.debtNanos(now) < PRESSING_NANOS + PRESSING_NANOS / 4) {
             tries.take(NANOS_EACH_TRY, now);
         }
         if (strangersTries.size() > KNOWN_HOSTS) {

@@ -17,7 +17,7 @@ class HandshakeBudgetTest {
 
     @Test
     void failedHandshakesUseUpTheRateAndTimeRestoresIt() {
-        assertEquals(16 + HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1, 0)).count());
+        assertEquals(64 + HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1, 0)).count());
         assertEquals(50, IntStream.range(0, 1000).filter(i -> fail(1, TimeUnit.SECONDS.toNanos(1))).count());
     }
 
@@ -27,8 +27,10 @@ class HandshakeBudgetTest {
             long now = TimeUnit.MILLISECONDS.toNanos(millis);
             IntStream.rangeClosed(1, 12).filter(host -> !budget.isSpent(new Caller(host).source(), now))
                     .forEach(host -> fail(host, now));
-            assertTrue(millis % 250 != 0 || fail(100, now), "at " + millis + " ms");
+            // For their first 64 tries they pass for callers.
+            assertTrue(millis < 1000 || millis % 250 != 0 || fail(100, now), "at " + millis + " ms");
         }
+        assertTrue(IntStream.range(0, 64).allMatch(i -> fail(101, TimeUnit.MINUTES.toNanos(1))));
     }
 
     @Test
@@ -46,7 +48,7 @@ class HandshakeBudgetTest {
 
     @Test
     void thoseWhoWillWaitGetTurnsAtTheRateUntilTheirPatienceEnds() {
-        IntStream.range(0, 16 + HandshakeBudget.BURST).forEach(i -> fail(1, 0));
+        IntStream.range(0, 64 + HandshakeBudget.BURST).forEach(i -> fail(1, 0));
         long patience = TimeUnit.MILLISECONDS.toNanos(60);
         assertEquals(List.of(20_000_000L, 40_000_000L, 60_000_000L, HandshakeBudget.REFUSED),
                 IntStream.range(0, 4).mapToObj(i -> budget.reserve(new Caller(1), 0, patience)).toList());

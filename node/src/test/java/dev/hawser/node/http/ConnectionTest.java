@@ -195,8 +195,8 @@ class ConnectionTest implements Backend {
         HandshakeBudget budget = new HandshakeBudget();
         HandshakeBudget.Waiter earlier = new UnauthenticatedConnection(new EmbeddedChannel(),
                 InetAddress.ofLiteral("192.0.2.1"), budget, ChannelInboundHandlerAdapter::new, refusals::add);
-        // At 50 a second, these take its own 16, the burst and the next five seconds.
-        IntStream.range(0, 16 + 506).forEach(_ -> budget.reserve(earlier, now, Long.MAX_VALUE));
+        // At 50 a second, these take its own 64, the burst and the next five seconds.
+        IntStream.range(0, 64 + 506).forEach(_ -> budget.reserve(earlier, now, Long.MAX_VALUE));
         EmbeddedChannel channel = arrive(budget, 1);
         assertEquals("", exchange(channel, get("/healthz")));
         assertFalse(channel.isOpen());
