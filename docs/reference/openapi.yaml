@@ -463,7 +463,7 @@ components:
     tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     credential: {name: credential, in: path, required: true, schema: {type: string, pattern: '^[0-9a-f]{16}$'}}
-    name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    name: {name: name, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 239, description: At most 239 bytes of UTF-8.}}
     from: {name: from, in: query, description: The first version to return. Backward from 0 is an empty page., schema: {$ref: '#/components/schemas/Version'}}
     limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
     ignore: {name: ignore, in: query, description: 'Other fields that the lines have, separated by commas.', schema: {type: string}}
