@@ -4,7 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 code, tests and reviews of this project were made by models. For today's product, read [the manual](../README.md).
 
 Start with [what we took from prior art](prior-art-and-measurements.md), then
-[the consensus core](raft-without-trusted-numbers.md).
+[the consensus core](raft-without-trusted-numbers.md). [`bugs/`](bugs) has one file for each bug that model testers found in
+`b6150dae` or in its fixes: how it showed, its cause, its fix and its test.
 
 - [One rule for the client: signed routes and leases](client-trust.md)
 - [One round for every client](one-round.md)
