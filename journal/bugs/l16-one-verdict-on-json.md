@@ -12,3 +12,7 @@
 - **Test.** `AppendBodyTest.keysThatHashAlikeAreAlwaysJson` and `anImportNestsAsDeepAsAnAppend`.
 - **Cost.** Each parse first decodes the text, which takes up to four times its size for that moment. This is on the path of HTTP appends
   and reads and of Java appends. Its speed was not measured. Data of 1,001 or 1,002 levels that was already imported still reads as base64.
+- **A bug in the fix.** A model tester, whose part was these fixes, found that `"C:\uабвг"` was then stored as JSON, and made every page with it
+  unparseable. Jackson's parser of characters looks only at the low byte of an escape's digits. `JsonText` now hides those that are not ASCII
+  from it, so such an event is refused, or read as base64. The test is `AppendBodyTest.anEscapesDigitsAreAscii`.
+  A throwaway comparison with a strict validator then agreed on 5,000,000 mutated texts.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What counts as an event's JSON. The Java client, the command and HTTP all go by this, in and out. */
 public final class JsonText {
     public static final int MAX_DEPTH = 1000;
+    private static final int ESCAPE_CHARS = 6;
 
     /** Jackson's messages speak of its own settings, which a user cannot change. The first that matches is used. */
     private static final List<Map.Entry<Pattern, String>> WORDINGS = List.of(
@@ -29,6 +30,8 @@ public final class JsonText {
                     "$1 is not a JSON value; text needs double quotes, and true, false and null are in lower case"),
             wording("Unexpected character \\('([\\]}])'.*(start field name|expected a (valid )?value).*",
                     "a name or a value is missing before $1; is there a comma too many?"),
+            wording(".*expected a hex-digit.*",
+                    "a backslash and u need four hex digits; write a backslash itself twice"),
             wording("Unexpected character \\('/'.*", "JSON has no comments"),
             wording("Unexpected character \\('(['\u2018\u201c])'.*", "JSON quotes with \", not with $1"),
             wording("Unexpected character \\('\uFEFF'.*", "a byte-order mark is not part of a JSON value"),
@@ -48,7 +51,15 @@ public final class JsonText {
         }
 
         public JsonParser of(String text) throws IOException {
-            return factory.createParser(text.toCharArray());
+            char[] chars = text.toCharArray();
+            // Jackson looks only at the low byte of an escape's hex digits, so it is shown none that is not ASCII.
+            for (int at = text.indexOf('\\'); at >= 0; at = text.indexOf('\\', at + 2)) {
+                int end = text.startsWith("u", at + 1) ? Math.min(chars.length, at + ESCAPE_CHARS) : at;
+                for (int digit = at + 2; digit < end; digit++) {
+                    chars[digit] = chars[digit] < 0x80 ? chars[digit] : '?';
+                }
+            }
+            return factory.createParser(chars);
         }
     }
 

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AppendBodyTest {
     static List<String> values() {
         return List.of("null", "true", "false", "0", "-0", "-0.0e+00", "1.10", "1E400", "9".repeat(5000), "\"\"",
-                "\"a\\\"b\\\\\"", "\"\\u00e9 é 請求 🧾 \\ud800\"", "[]", "{}", "[ 1 ,\r\n\t2 ]", "{\"a\":1,\"a\":2}",
+                "\"a\\\"b\\\\\"", "\"\\u00e9 é 請求 🧾 \\ud800\"", "\"C:\\\\uабвг \\u0041б\"", "[]", "{}",
+                "[ 1 ,\r\n\t2 ]", "{\"a\":1,\"a\":2}",
                 "{\"" + "k".repeat(60_000) + "\":{\"data\":[]}}", "[".repeat(900) + "]".repeat(900));
     }
 
@@ -120,6 +121,16 @@ class AppendBodyTest {
             "\"\n\"", "01", "tru", "1\0", "\"\\x\"", "[1,]", "}", "{} x"})
     void whatIsNotOneValueIsNeverPlacedInAReply(String stored) {
         assertFalse(isShownAsJson(stored.getBytes(UTF_8)));
+    }
+
+    /** The low byte of each of these letters is a hex digit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\"C:\\uабвг\"", "\"\\u000а\"", "{\"\\uа000\":1}", "[\"\\\\\\uабвг\"]"})
+    void anEscapesDigitsAreAscii(String value) {
+        assertFalse(isShownAsJson(value.getBytes(UTF_8)));
+        String message = assertThrows(Problem.class, () -> parse("{\"events\":[{\"data\":" + value + "}]}"))
+                .getMessage();
+        assertTrue(message.contains("four hex digits"), message);
     }
 
     @Test
