@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.records.Change;
@@ -23,6 +25,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,6 +127,19 @@ class LivenessFaultsTest {
             assertTrue(assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OVERLOADED).message().contains("quota"));
             s.run(3 * SECOND);
             assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend()));
+        });
+    }
+
+    @Test
+    void savesOfPositionsHaveAQuotaOfTheirOwn() {
+        Stage.play(s -> {
+            s.operator.order(new Change.SetQuota(Stage.TENANT, 10));
+            s.settle();
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend(Request.Append.ANY_VERSION, 1000)));
+            IntFunction<Request> save = version -> new Request.Append(s.key, Stage.TENANT, Limits.POSITION_PREFIX + "p",
+                    version, List.of(Event.binary("save-" + version, Limits.POSITION_TYPE, new byte[0])));
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, save.apply(0)));
+            assertRefused(s.ask(s.a, save.apply(1)), ErrorCode.OVERLOADED);
         });
     }
 
