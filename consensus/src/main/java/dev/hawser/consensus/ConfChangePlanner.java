@@ -69,16 +69,24 @@ final class ConfChangePlanner {
 
     /** Every new node must be fit and have nothing left to copy, and a majority of the set that it joins be level. */
     private boolean incomingAreFit() {
+        long bearableLag = bearableLag();
         int level = 0;
         for (int node : current.incoming()) {
             Progress progress = progressByNode.apply(node);
-            if (progress == null || (progress.isFit() && progress.isLevel())) {
+            if (progress == null || (progress.isFit() && progress.isLevel(bearableLag))) {
                 level++;
             } else if (!current.voters().contains(node) && !(progress.isFit() && progress.isStreaming())) {
                 return false;
             }
         }
         return level > current.incoming().size() / 2;
+    }
+
+    /** A failure timeout, which is well above any round trip, or twice what the quickest of today's voters takes. */
+    private long bearableLag() {
+        long quickest = current.voters().stream().map(progressByNode::apply).filter(Objects::nonNull)
+                .mapToLong(Progress::lag).filter(lag -> lag < replica.host.timing().patience()).min().orElse(0);
+        return Math.max(replica.host.timing().failure(), 2 * quickest);
     }
 
     private Configuration configuration(int generation, List<Integer> voters, int target, List<Integer> incoming,
@@ -93,10 +101,10 @@ final class ConfChangePlanner {
         long floor = seat == null ? 0 : seat.keyFloor();
         Progress progress = progressByNode.apply(node);
         Incarnation incarnation = progress == null ? null : progress.incarnation();
-        // Being near includes holding the newest configuration, so a delayed ack from an earlier boot cannot unseat a
+        // Catching up includes holding the newest configuration, so a delayed ack from an earlier boot cannot unseat a
         // later.
         if (progress != null && incarnation != null && incarnation.recoveryStatus() != RecoveryStatus.RECOVERED
-                && progress.isNear()) {
+                && progress.hasCaughtUp()) {
             incarnationId = incarnation.incarnationId();
         }
         if (node == replica.host.self()) {

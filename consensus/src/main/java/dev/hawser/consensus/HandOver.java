@@ -36,7 +36,7 @@ public final class HandOver {
      */
     public boolean isOpenTo(int node, boolean mustGo) {
         Progress progress = leader.progress(node);
-        if (progress == null || !progress.isFit()) {
+        if (progress == null || !progress.isFit() || !progress.isNear()) {
             return false;
         }
         long still = host.now() - triedAt;

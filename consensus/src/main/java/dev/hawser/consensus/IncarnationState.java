@@ -4,6 +4,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
@@ -18,12 +19,15 @@ final class IncarnationState {
     private boolean clearingLoss;
     /** Whether it has been vouched for, and its log has yet to reach its fence. */
     private boolean vouchWaits;
+    /** Whether it takes its empty disk for that of a new shard, and has yet to learn of a term. */
+    private boolean founding;
 
     IncarnationState(Replica replica, long incarnationId) {
         this.replica = replica;
         host = replica.host;
         log = replica.log;
         incarnation = newcomer(incarnationId);
+        founding = replica.hardState().equals(HardState.FOUNDING);
     }
 
     Incarnation incarnation() {
@@ -91,6 +95,14 @@ final class IncarnationState {
         }
     }
 
+    /** A shard is founded with everyone's vote. So one that has had a leader, and not this replica's vote, is not new. */
+    void learnedOfTerm(Ballot proven) {
+        if (founding && (!proven.preVote() || proven.last().index() > 0)) {
+            LogResets.stopCounting(replica);
+        }
+        founding = false;
+    }
+
     void startOver() {
         vouchWaits = false;
         speakAs(newcomer(host.random()));
@@ -126,6 +138,7 @@ final class IncarnationState {
     }
 
     boolean vouch(Vouch vouch) {
+        founding = false;
         if (vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.EMPTY || isFenced())) {
             replica.save(replica.hardState().withLostData(false).withFence(0));
             speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.UNVERIFIED));

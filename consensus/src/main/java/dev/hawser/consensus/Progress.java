@@ -44,7 +44,10 @@ final class Progress implements Backlog {
     /** One entry at a time is timed from its sending to its ack. */
     private long timedIndex;
     private long timedAt;
-    private boolean lastAckWasLate;
+    /** How long the last of those took. */
+    private long ackTook = Long.MAX_VALUE;
+    /** When it was last sent entries from the store. */
+    private long loadedAt;
 
     Progress(Replica replica, Leader owner, ElectionCertificate proof, int node) {
         this.replica = replica;
@@ -54,6 +57,7 @@ final class Progress implements Backlog {
         host = replica.host;
         log = replica.log;
         offerAt = host.now();
+        loadedAt = offerAt;
         boot = host.peers().boot(node);
         sent = log.lastIndex();
         probe();
@@ -89,6 +93,7 @@ final class Progress implements Backlog {
     private void hear(Incarnation heard) {
         if (incarnation == null || incarnation.incarnationId() != heard.incarnationId()) {
             matched = 0;
+            ackTook = Long.MAX_VALUE;
         }
         if (!heard.equals(incarnation)) {
             setIncarnation(heard);
@@ -103,7 +108,7 @@ final class Progress implements Backlog {
     private void match(long index) {
         if (index > matched) {
             if (matched < timedIndex && index >= timedIndex) {
-                lastAckWasLate = ackIsOverdue();
+                ackTook = host.now() - timedAt;
             }
             matched = index;
             divergedTerm = 0;
@@ -235,6 +240,7 @@ final class Progress implements Backlog {
     public void send(long from, Slice slice) {
         loading = false;
         activeAt = host.now();
+        loadedAt = activeAt;
         if (!isWanted() || slice.isEmpty()) {
             return;
         }
@@ -301,13 +307,18 @@ final class Progress implements Backlog {
         return sent == log.lastIndex() && !loading;
     }
 
-    /** Whether a commit that counted on this member would be prompt: it takes the live stream, and acks in good time. */
-    boolean isLevel() {
-        return isStreaming() && (matched == sent || !(lastAckWasLate || (matched < timedIndex && ackIsOverdue())));
+    /**
+     * Whether commits could count on this member: it takes the live stream, and its acks are prompt. One that has stayed on the
+     * stream for a while will get no faster, and may be as slow as {@code bearableLag}.
+     */
+    boolean isLevel(long bearableLag) {
+        boolean steady = host.now() - loadedAt > host.timing().patience();
+        return isStreaming() && (matched == sent || lag() <= (steady ? bearableLag : host.timing().retry() / 2));
     }
 
-    private boolean ackIsOverdue() {
-        return host.now() - timedAt > host.timing().retry() / 2;
+    /** How long its acks take, or {@link Long#MAX_VALUE} until one has been timed. */
+    long lag() {
+        return matched < timedIndex ? Math.max(ackTook, host.now() - timedAt) : ackTook;
     }
 
     String describe() {
@@ -322,11 +333,17 @@ final class Progress implements Backlog {
         return matched >= log.activeConfiguration().index() && matched + NEAR_ENTRIES >= log.committedIndex();
     }
 
-    /** Healthy, recovered, near and no shorter of space than the rest: fit to lead, or to be counted on in a new majority. */
+    /** Near, or as near as it can come: a member on the live stream trails a busy shard by all that is on its way. */
+    boolean hasCaughtUp() {
+        return isNear() || (matched >= log.activeConfiguration().index() && isStreaming()
+                && lag() < host.timing().patience());
+    }
+
+    /** Healthy, recovered, caught up and no shorter of space than the rest: fit to be counted on in a new majority. */
     boolean isFit() {
         return incarnation != null && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
                 && log.configuration().seats(node, incarnation.incarnationId())
-                && isNear() && host.peers().healthy(node)
+                && hasCaughtUp() && host.peers().healthy(node)
                 && (DiskSpace.hasRoom(replica, node) || DiskSpace.isExhausted(replica));
     }
 

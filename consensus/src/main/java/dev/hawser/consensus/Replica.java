@@ -90,6 +90,7 @@ public final class Replica {
             ackTracker = new AckTracker(log, host.peers());
         }
         save(hardState.withVote(proof, votedFor));
+        incarnationState.learnedOfTerm(proof.ballot());
     }
 
     void save(HardState changed) {

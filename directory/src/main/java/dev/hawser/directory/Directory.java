@@ -28,6 +28,7 @@ import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -392,6 +393,18 @@ public final class Directory implements Membership {
     /** The proof of who a generation of the directory's members are, or null if this copy does not show it. */
     public @Nullable List<MembershipProof> handoversTo(int generation) {
         return membershipProofs.leadingTo(generation);
+    }
+
+    /** A generation of the directory whose handover this copy must show and cannot, or 0. */
+    public int missingHandover() {
+        return membershipProofs.gapBefore(settledGeneration(Shards.DIRECTORY));
+    }
+
+    /** Takes any handover that a peer's delta shows, where the one that was applied here was cut otherwise. */
+    public void learnHandovers(Delta past) {
+        if (past.entries().stream().anyMatch(entry -> entry.body() instanceof ControlEntry) && isPast(past)) {
+            membershipProofs.addFrom(past);
+        }
     }
 
     /** What this copy can prove or confirm to a client. */

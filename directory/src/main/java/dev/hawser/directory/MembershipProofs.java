@@ -41,6 +41,15 @@ public final class MembershipProofs {
                 .forEach(proof -> byTarget.put(proof.controlEntry().configuration().target(), proof));
     }
 
+    /** The latest generation on the way to this one whose handover the deltas did not show, or 0. */
+    int gapBefore(int generation) {
+        int next = generation;
+        for (MembershipProof known; (known = byTarget.get(next)) != null;) {
+            next = known.checkpoint().body().generation();
+        }
+        return next;
+    }
+
     /** The handovers that lead from the genesis to a generation, or null if the deltas did not show them. */
     public @Nullable List<MembershipProof> leadingTo(int generation) {
         List<MembershipProof> chain = new ArrayList<>();

@@ -32,8 +32,10 @@ public final class Prover {
         Heads.Certified certified = stateMachine.heads.certified();
         Encoded known = proofs;
         if (known == null || !Objects.equals(known.of, certified)) {
+            // A handover that is missing may yet be fetched.
+            boolean lasts = directory.missingHandover() == 0;
             known = prove(certified);
-            proofs = known;
+            proofs = lasts ? known : null;
         }
         return knownMap == Request.ProveRoutes.NOTHING
                 ? known.whole

@@ -30,6 +30,8 @@ final class ClientPortProbes implements AutoCloseable {
     private static final int FAILED_DIAL_ROUNDS = 3;
     /** A firewall may let old connections live and admit no new one, so each is replaced after this many rounds. */
     private static final int RENEWAL_ROUNDS = 50;
+    /** A twin that is refused dials again within two seconds. */
+    private static final int TWIN_ROUNDS = 10;
 
     private final int self;
     private final Engine engine;
@@ -84,6 +86,8 @@ final class ClientPortProbes implements AutoCloseable {
         private long heardNanos;
         private int silentRounds;
         private int roundsUntilDial;
+        /** While a node has two processes, the one that answers at its address may not be the one that is linked. */
+        private int twinRounds;
 
         Probe(int node) {
             this.node = node;
@@ -91,6 +95,9 @@ final class ClientPortProbes implements AutoCloseable {
         }
 
         void round(String address) {
+            twinRounds = engine.failureDetector().clientAccess().takeTwin(node)
+                    ? TWIN_ROUNDS
+                    : Math.max(0, twinRounds - 1);
             if (!engine.failureDetector().reachable(node)) {
                 // A node opens its client port before it sends a heartbeat, so until then silence says nothing.
                 reset(ProbeResult.PENDING);
@@ -149,7 +156,7 @@ final class ClientPortProbes implements AutoCloseable {
 
         private void answered() {
             silentRounds = 0;
-            report(ProbeResult.ANSWERS);
+            report(twinRounds > 0 ? ProbeResult.SILENT : ProbeResult.ANSWERS);
         }
 
         /** Returns whether the port now counts as silent. */

@@ -49,7 +49,7 @@ final class Wiring implements Platform, LinkHost {
     private final Directory directory;
     private final Store store;
     private final SeatLog seats;
-    private boolean firstBoot;
+    private boolean startRecorded;
     private @Nullable OldKeySessions oldKeySessions;
 
     /** Binds the peer port and recovers the engine. Nothing runs until {@link #start}. */
@@ -69,7 +69,7 @@ final class Wiring implements Platform, LinkHost {
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
                 threads.network(), threads.links(), threads.heartbeats());
-        firstBoot = Files.exists(config.bundle().firstBoot());
+        boolean firstBoot = Files.exists(config.bundle().firstBoot()) && !Files.exists(config.bundle().started());
         try {
             engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
         } catch (RuntimeException e) {
@@ -114,8 +114,8 @@ final class Wiring implements Platform, LinkHost {
                     : new UncheckedIOException(new IOException(store.trouble()));
         }
         links.resume();
-        if (firstBoot && engine.founded()) {
-            firstBoot = false;
+        if (!startRecorded && engine.founded()) {
+            startRecorded = true;
             parts.threads().keys().execute(this::forgetFirstBoot);
         }
         return nanos;
@@ -123,8 +123,19 @@ final class Wiring implements Platform, LinkHost {
 
     private void forgetFirstBoot() {
         Path marker = parts.config().bundle().firstBoot();
+        Path started = parts.config().bundle().started();
         try {
-            PrivateFiles.delete(marker);
+            if (!Files.exists(started)) {
+                PrivateFiles.replace(started, "This node has run before.\n");
+            }
+        } catch (IOException e) {
+            // A node must be able to start on a full disk.
+            log("cannot write " + started + ": " + e.getMessage());
+        }
+        try {
+            if (Files.exists(marker)) {
+                PrivateFiles.delete(marker);
+            }
         } catch (IOException e) {
             // With the marker in place, a lost disk would pass for a new one.
             parts.died().accept(new IOException("cannot delete " + marker + "; the bundle must be writable", e));
@@ -284,6 +295,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public boolean enlisted() {
         return directory.topology().hasNode(parts.config().node());
+    }
+
+    @Override
+    public void twin(int node) {
+        engine.failureDetector().clientAccess().sawTwin(node);
     }
 
     @Override

@@ -23,8 +23,10 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.node.config.Bundle;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Der;
 import java.io.IOException;
@@ -79,6 +81,17 @@ class NodeTest {
             cluster.startNode(node);
         }
         assertTrue(append("first").duplicate());
+    }
+
+    @Test
+    void aFirstBootMarkerThatIsCopiedInAgainMeansNothing() throws IOException {
+        Bundle bundle = cluster.config(1).bundle();
+        Await.until("the marker has gone", () -> !Files.exists(bundle.firstBoot()));
+        IntStream.rangeClosed(1, 5).forEach(cluster::stopNode);
+        Files.move(cluster.config(1).data(), folder.resolve("lost-data"));
+        Files.writeString(bundle.firstBoot(), "");
+        assertEquals(RecoveryStatus.EMPTY,
+                cluster.startNode(1).engine().report().join().replicas().getLast().recoveryStatus());
     }
 
     @Test

@@ -30,6 +30,7 @@ public final class DirectorySync {
     private final Consumer<Set<Integer>> onAdvance;
     private final StoredDeltas stored;
     private final Backfill backfill;
+    private final HandoverRepair handovers;
     private final BaseKeeper bases;
     private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
@@ -52,6 +53,7 @@ public final class DirectorySync {
         pinner = new Pinner(loop, failureDetector);
         stored = new StoredDeltas(loop, noteRepairs);
         backfill = new Backfill(loop, flusher, failureDetector, stored);
+        handovers = new HandoverRepair(loop, flusher, failureDetector);
         bases = new BaseKeeper(loop, pinner::isStored);
     }
 
@@ -94,6 +96,7 @@ public final class DirectorySync {
             pull(from);
         }
         backfill.offer(deltas);
+        handovers.offer(from, deltas);
         return accept(deltas.stream().takeWhile(delta -> isOld(delta) || chain.admits(delta)).toList());
     }
 
@@ -167,6 +170,7 @@ public final class DirectorySync {
         noteRepairs.tick();
         pinner.tick();
         backfill.tick();
+        handovers.tick();
         bases.tick();
         reportForks();
         // While tracing a late answer is not heard, so the wait allows for a large one.

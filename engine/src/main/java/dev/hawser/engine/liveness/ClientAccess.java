@@ -2,6 +2,7 @@ package dev.hawser.engine.liveness;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -14,6 +15,7 @@ public final class ClientAccess {
 
     private final int self;
     private final Map<Integer, ProbeResult> found = new ConcurrentHashMap<>();
+    private final Set<Integer> twins = ConcurrentHashMap.newKeySet();
     private boolean unreachable;
 
     ClientAccess(int self) {
@@ -23,6 +25,16 @@ public final class ClientAccess {
     /** From any thread. */
     public void probed(int node, ProbeResult result) {
         found.put(node, result);
+    }
+
+    /** From any thread. */
+    public void sawTwin(int node) {
+        twins.add(node);
+    }
+
+    /** Whether the node has had a twin since the last call. From any thread. */
+    public boolean takeTwin(int node) {
+        return twins.remove(node);
     }
 
     ProbeResult foundAt(int node) {

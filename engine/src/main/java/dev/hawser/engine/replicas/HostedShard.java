@@ -241,16 +241,25 @@ public final class HostedShard implements Observer {
 
     /** In words for an operator; empty if the replica is recovered, led and answering. */
     public String trouble() {
-        String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
+        String trouble = isJoining()
+                ? "this node is still copying " + ReplicaDiagnosis.name(id)
+                : ReplicaDiagnosis.of(replica, set.failureDetector);
         return trouble.isEmpty() && audit.isOpen()
                 ? "this node waits for a majority to confirm its copy of " + ReplicaDiagnosis.name(id)
                         + ", since a member's key has been retired"
                 : trouble;
     }
 
+    /** Until it has been given the shard, a node is like any other that does not serve it. */
+    private boolean isJoining() {
+        return replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED
+                && !replica.electors().isVoter(loop.self());
+    }
+
     /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
     public Reply.Failure refusal() {
-        if (dropped || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !replica.answers())) {
+        if (dropped || isJoining()
+                || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !replica.answers())) {
             return set.misrouted(id);
         }
         String trouble = trouble();

@@ -123,6 +123,11 @@ public record Bundle(Path folder) {
         return folder.resolve("genesis");
     }
 
+    /** The node writes it at its first start, so that a {@link #firstBoot} which is copied in again means nothing. */
+    public Path started() {
+        return folder.resolve("started");
+    }
+
     /** While this file exists, an empty data folder means new shards, not lost ones. Only founding writes it. */
     public Path firstBoot() {
         return folder.resolve("first-boot");

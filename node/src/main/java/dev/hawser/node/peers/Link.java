@@ -12,6 +12,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -205,5 +206,11 @@ final class Link extends Framed<Consumer<WireWriter>> {
         } else if (cause != null && !(cause instanceof IOException)) {
             host.alarm("the link to node " + peer.node() + " failed: " + cause);
         }
+    }
+
+    String remoteHost() {
+        return channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getHostString()
+                : "a closed connection";
     }
 }

@@ -28,6 +28,9 @@ public interface LinkHost {
     /** Whether the node's own copy of the directory has heard of it. */
     boolean enlisted();
 
+    /** A second process with that node's keys has just been refused. */
+    void twin(int node);
+
     void refused(Refusal refusal);
 
     void alarm(String message);

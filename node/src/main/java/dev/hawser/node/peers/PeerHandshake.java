@@ -8,7 +8,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes an authenticated connection through the exchange of {@link Hello}s, and decides whether it replaces the one in
@@ -97,7 +100,11 @@ final class PeerHandshake {
             refusal = Refusal.WRONG_NODE;
         } else if (links.state(node).isTwin(hello.boot())) {
             refusal = Refusal.TWIN;
-            host.alarm("two live processes claim to be node " + node + "; stop one of them");
+            host.twin(node);
+            host.alarm("two live processes claim to be node " + node + ", at "
+                    + Stream.of(link, Objects.requireNonNull(links.state(node).data)).map(Link::remoteHost).sorted()
+                            .collect(Collectors.joining(" and "))
+                    + "; stop one of them");
         }
         if (refusal != null) {
             host.refused(refusal);

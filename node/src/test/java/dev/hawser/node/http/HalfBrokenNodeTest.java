@@ -25,7 +25,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,28 @@ class HalfBrokenNodeTest {
             proxy.swallowAll();
             awaitNotReady();
             Await.until("it gives way", () -> !leads(node));
+            nodes.admin().append("acme", "s", newEvents(1));
+        }
+    }
+
+    @Test
+    void aCopyOfItAtAnotherAddressLeadsNothing(@TempDir Path elsewhere) throws IOException {
+        Path bundle = nodes.config(first).bundle().folder();
+        try (Stream<Path> files = Files.walk(bundle)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, elsewhere.resolve("copy").resolve(bundle.relativize(file)));
+            }
+        }
+        Path file = elsewhere.resolve("copy").resolve(NodeConfig.FILE_NAME);
+        Files.writeString(file, Pattern.compile("(?m)^(listen-[a-z]+) *=.*$").matcher(Files.readString(file))
+                .replaceAll(_ -> "$1 = " + LoopbackPorts.next()));
+        Node original = nodes.startNode(first);
+        Await.until("it leads", () -> leads(original));
+
+        try (NodeThreads threads = NodeThreads.shared(1); Node copy = Node.start(NodeConfig.load(file), threads)) {
+            Await.until("the copy hears that clients do not reach it",
+                    () -> copy.engine().failureDetector().clientAccess().isUnreachable());
+            Await.until("it leads nothing", () -> !leads(copy));
             nodes.admin().append("acme", "s", newEvents(1));
         }
     }

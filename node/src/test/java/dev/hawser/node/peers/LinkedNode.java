@@ -108,6 +108,9 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
+    public void twin(int node) {}
+
+    @Override
     public void refused(Refusal refusal) {
         refusals.accept(refusal);
     }

@@ -215,7 +215,8 @@ class PeerLinksTest {
         LinkedNode two = start(2);
         link(two, one);
         keep(new LinkedNode(cluster.bundles().get(1), LoopbackPorts.next(), List.of(), PATIENT_MILLIS)).want(one);
-        until("the alarm", () -> one.alarms.contains("two live processes claim to be node 2; stop one of them"));
+        until("the alarm", () -> one.alarms
+                .contains("two live processes claim to be node 2, at 127.0.0.1 and 127.0.0.1; stop one of them"));
         until("the count", () -> one.refusals.count(Refusal.TWIN) > 0);
     }
 

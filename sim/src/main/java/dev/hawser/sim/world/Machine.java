@@ -125,6 +125,14 @@ public final class Machine {
         markBehind();
     }
 
+    /** Puts back the bundle as it was founded, with an empty disk. */
+    public void restoreFirstBoot() {
+        wipe();
+        firstBoot = true;
+        pin = null;
+        directoryBase = null;
+    }
+
     public void deleteDirectoryBase() {
         directoryBase = null;
     }

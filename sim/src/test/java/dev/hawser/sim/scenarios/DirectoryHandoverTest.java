@@ -10,6 +10,8 @@ import dev.hawser.sim.world.Machine;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a delta that the directory's old members have signed shows a new client who the new ones are. */
 class DirectoryHandoverTest {
@@ -41,8 +43,10 @@ class DirectoryHandoverTest {
                 () -> s.nodes.stream().allMatch(node -> node.boot().engine().directory().handoversTo(1) != null));
     }
 
-    @Test
-    void aNewLeaderWhoseCopyIsBehindFetchesTheHandover() {
+    /** In the longer wait it gives up, and publishes a delta that shows no handover. */
+    @ParameterizedTest
+    @ValueSource(longs = {200 * MILLI, 8 * SECOND})
+    void aNewLeaderWhoseCopyIsBehindFetchesTheHandover(long withheld) {
         Stage.play(6, 1, s -> {
             List<Integer> voters = nextSet(s);
             Machine heir = s.world.machine(voters.getFirst());
@@ -54,7 +58,7 @@ class DirectoryHandoverTest {
             s.within(5 * SECOND, "another leads",
                     () -> s.allBut(former).stream().anyMatch(node -> node.boot().leads(DIRECTORY)));
             s.assume(heir.boot().leads(DIRECTORY));
-            s.run(200 * MILLI);
+            s.run(withheld);
             dam.remove();
             former.start();
             untilAllCanProveIt(s);

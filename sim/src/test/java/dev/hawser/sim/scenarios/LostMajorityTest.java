@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.Reply;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -118,6 +119,20 @@ class LostMajorityTest {
             Check.installAll(s.world);
             loseAndAccept(s, List.of(s.b, s.d));
             assertEquals(kept.version(), s.read(s.d, kept.token()).head());
+        });
+    }
+
+    @Test
+    void lostDisksWithTheirFirstBootMarkersDoNotPassForNewOnes() {
+        Stage.play(THREE_OF_FIVE, s -> {
+            s.c.kill();
+            s.commit(s.a);
+            s.a.restoreFirstBoot();
+            s.b.restoreFirstBoot();
+            s.nodes.forEach(Machine::start);
+            s.never(10 * SECOND, "a leader without the last event", () -> s.anyLeads(s.a, s.b, s.c));
+            assertEquals(RecoveryStatus.EMPTY, s.replica(s.a).incarnation().recoveryStatus());
+            s.endsDown();
         });
     }
 

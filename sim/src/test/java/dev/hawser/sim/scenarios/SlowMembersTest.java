@@ -1,0 +1,60 @@
+package dev.hawser.sim.scenarios;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Shape;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+/** Members that are still copying a shard, or keep up with a busy one and are always some way behind it. */
+class SlowMembersTest {
+    private static void delay(Stage s, long nanos, IntPredicate receivers) {
+        s.network.filter((from, to, message) -> {
+            if (receivers.test(to)) {
+                from.later(nanos, () -> s.deliver(from.machine, s.world.machine(to), message));
+            }
+            return !receivers.test(to);
+        });
+    }
+
+    @Test
+    void aMoveEndsUnderLoadThoughEveryAckIsSlow() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            delay(s, 100 * MILLI, _ -> true);
+            Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(50);
+            s.moveAndWait(s.a, s.b, s.d);
+            traffic.stop();
+        });
+    }
+
+    @Test
+    void aNodeThatIsStillCopyingAShardSendsItsReadersOn() {
+        Stage.play(Shape.plain(5, 3, 1), s -> {
+            String token = s.commit().token();
+            s.dam((_, to, message) -> to == s.d.node && message instanceof Message.ForShard bound
+                    && bound.shard() == 0);
+            s.operator.move(0, Stage.ids(s.a, s.b, s.d));
+            s.until("D has a replica", () -> s.replica(s.d) != null);
+            s.run(SECOND);
+            Stage.assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.MISROUTED);
+            assertEquals("this node is still copying shard 0", s.report(s.d).replicas().getLast().trouble());
+        });
+    }
+
+    @Test
+    void aFarMemberOfABusyShardCountsAgainAfterARestart() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            delay(s, SECOND, node -> node == s.c.node);
+            Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(300);
+            s.run(SECOND);
+            s.c.kill();
+            s.c.start();
+            s.within(15 * SECOND, "C counts", () -> s.replica(s.c).answers());
+            traffic.stop();
+        });
+    }
+}
