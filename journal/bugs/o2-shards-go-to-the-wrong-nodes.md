@@ -10,6 +10,17 @@
 
 **Fix.** It plans without the leaving node: first among the nodes that are up, then among all. The order lists every choice. `UnevenZonesTest.theLastNodeOfAZoneIsSucceededByOneThatIsUp`.
 
+## A spare that is down
+
+**Showed as** an automatic repair that chose a spare which had been dead for two graces, and so waited a grace more. A model tester of the core found it in this round.
+
+**Cause.** Only shard peers report an absence, and a spare has none.
+
+**Fix.** From level 3 a spare's neighbours in the overlay report it, and a repair chooses it last. `RemovalFaultsTest.aRepairPassesOverASpareThatStaysAway`.
+Marking it `absent` was rejected: a node that starts more than a grace after `node add` would then get nothing from `shards rebalance`.
+
+**Cost.** Up to four records in the directory every five minutes, while a spare is away. A node that died less than a grace ago can still be chosen.
+
 ## A zone's majority
 
 **Showed as** five members in zones a, a, a, b, c after a repair, a drain or a removal, and a healthy `status`.

@@ -2,16 +2,22 @@ package dev.hawser.directory;
 
 import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.Overlay;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
-/** Who has reported whom away. A node is repaired only on the word of most of its peers, given at about one time. */
+/**
+ * Who has reported whom away. A node is repaired only on the word of most of its peers, given at about one time. A spare
+ * is only chosen last while it is away, so one neighbour's word will do for that.
+ */
 final class Absences {
     /** How long a report counts, by the times in the directory's log, which are the same for every node. */
     static final long FRESH_MILLIS = 10 * 60 * 1000;
@@ -23,7 +29,7 @@ final class Absences {
     private final Map<Pair, Stamp> reports = new ConcurrentHashMap<>();
 
     /** Whether the report is new, comes from a peer, and could lead to a repair. Its seal is not checked here. */
-    boolean counts(Topology topology, DirectoryRecord.Absence report) {
+    boolean counts(Topology topology, DirectoryRecord.Absence report, boolean ofSpares) {
         int absent = report.node();
         int reporter = report.reporter().node();
         if (!topology.hasNode(absent) || topology.node(absent).state() != NodeState.ACTIVE) {
@@ -31,18 +37,29 @@ final class Absences {
         }
         Stamp last = reports.get(new Pair(absent, reporter));
         return report.version() >= Math.max(topology.node(absent).since(), last == null ? 0 : last.index())
-                && topology.active().size() > topology.replicas() && witnesses(topology, absent).contains(reporter);
+                && topology.active().size() > topology.replicas()
+                && (witnesses(topology, absent).contains(reporter) || (ofSpares && topology.isSpare(absent)
+                        && Overlay.neighbours(topology, absent).contains(reporter)));
     }
 
     /** Records a report that counts, and returns whether a majority now agrees. */
     boolean add(Topology topology, DirectoryRecord.Absence report, long index, long timeMillis) {
         reports.put(new Pair(report.node(), report.reporter().node()), new Stamp(index, timeMillis));
         List<Integer> witnesses = witnesses(topology, report.node());
-        long since = topology.node(report.node()).since();
-        return witnesses.stream().filter(witness -> {
-            Stamp stamp = reports.get(new Pair(report.node(), witness));
-            return stamp != null && stamp.index() > since && timeMillis - stamp.timeMillis() <= FRESH_MILLIS;
-        }).count() > witnesses.size() / 2;
+        return witnesses.stream().filter(witness -> isFresh(topology, new Pair(report.node(), witness), timeMillis))
+                .count() > witnesses.size() / 2;
+    }
+
+    Set<Integer> sparesAway(Topology topology, long timeMillis) {
+        return reports.keySet().stream().filter(pair -> isFresh(topology, pair, timeMillis)).map(Pair::absent)
+                .distinct()
+                .filter(topology::isSpare).collect(Collectors.toSet());
+    }
+
+    private boolean isFresh(Topology topology, Pair pair, long timeMillis) {
+        Stamp stamp = reports.get(pair);
+        return stamp != null && stamp.index() > topology.node(pair.absent()).since()
+                && timeMillis - stamp.timeMillis() <= FRESH_MILLIS;
     }
 
     Consumer<WireWriter> capture() {

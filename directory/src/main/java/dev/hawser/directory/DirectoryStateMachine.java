@@ -142,7 +142,7 @@ final class DirectoryStateMachine {
                         && proofs.check(checkpoint) == null;
             }
             case DirectoryRecord.Absence report -> report.version() <= version && !proofs.isRetired(report.reporter())
-                    && absences.counts(now, report) && proofs.verifies(report.reporter(),
+                    && absences.counts(now, report, level >= Build.THIRD_LEVEL) && proofs.verifies(report.reporter(),
                             Reports.absenceDigest(cluster, report.node(), report.version()));
             case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
                     && seal.signer().rank() > now.node(seal.node()).keyFloor()
@@ -190,7 +190,8 @@ final class DirectoryStateMachine {
                 edit.raiseFloor(seal.node(), seal.signer().rank());
             } else if (record instanceof DirectoryRecord.Absence report
                     && absences.add(topology, report, index, timeMillis)) {
-                edit.vacate(report.node(), NodeState.ABSENT);
+                edit.vacate(report.node(), NodeState.ABSENT,
+                        level >= Build.THIRD_LEVEL ? absences.sparesAway(topology, timeMillis) : Set.of());
             }
             topology = edit.result();
         }

@@ -1,6 +1,7 @@
 package dev.hawser.directory.placement;
 
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
 import java.util.Comparator;
 import java.util.List;
@@ -14,11 +15,21 @@ final class Replacement {
     private Replacement() {}
 
     /**
-     * Plans for a node that is no longer active in the layout.
+     * Plans for a node that is no longer active in the layout. A node that is down gets only seats that no other can take.
      *
      * @param mayShrink whether a shard gives the node up even when nobody can take its seat
      */
     static List<Change.Place> plan(Layout layout, int leaving, boolean mayShrink) {
+        List<NodeSpec> all = layout.topology.active();
+        if (layout.active.size() < all.size()) {
+            reseat(layout, leaving, false);
+            all.forEach(node -> layout.active.add(node.id()));
+        }
+        reseat(layout, leaving, mayShrink);
+        return layout.changes();
+    }
+
+    private static void reseat(Layout layout, int leaving, boolean mayShrink) {
         for (int shard = Shards.DIRECTORY; shard < layout.topology.shardCount(); shard++) {
             if (!layout.voters(shard).contains(leaving)) {
                 continue;
@@ -33,7 +44,6 @@ final class Replacement {
             }
             layout.set(shard, members);
         }
-        return layout.changes();
     }
 
     /** Adds the best active node that the zones allow, if there is one. The limit on peers yields if it must. */

@@ -138,10 +138,15 @@ public final class TopologyEdit {
 
     /** Takes a node out of service and orders its shards elsewhere. */
     public void vacate(int id, NodeState state) {
+        vacate(id, state, Set.of());
+    }
+
+    /** The same, to nodes that are not {@code down} where there are any. */
+    public void vacate(int id, NodeState state, Set<Integer> down) {
         setState(id, state);
         Topology vacated = result();
         require(!vacated.active().isEmpty(), () -> "node " + id + " is the last active node");
-        Replacement.plan(new Layout(vacated, _ -> 1, Set.of(), thirdLevel), id, state != NodeState.ABSENT)
+        Replacement.plan(new Layout(vacated, _ -> 1, down, thirdLevel), id, state != NodeState.ABSENT)
                 .forEach(this::order);
     }
 

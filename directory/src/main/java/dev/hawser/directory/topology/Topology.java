@@ -74,6 +74,11 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
         return shards().filter(shard -> placement(shard).hosts(node)).boxed().toList();
     }
 
+    /** Whether the node waits for its first shard, and so has no shard peer to miss it. */
+    public boolean isSpare(int node) {
+        return node(node).state() == NodeState.ACTIVE && placements.stream().noneMatch(each -> each.hosts(node));
+    }
+
     /** The nodes, other than removed ones, that share a shard with this one. */
     public Set<Integer> shardPeers(int node) {
         Set<Integer> peers = new TreeSet<>();

@@ -1,12 +1,15 @@
 package dev.hawser.engine.directory;
 
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.Overlay;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Tells the directory what only this node can see: that it uses a new key, and which of its peers stay away. */
 public final class DirectoryReporter {
     private static final long REPEAT_ABSENCE_NANOS = 60_000_000_000L;
+    /** These reports go on for as long as the spare is away, and each counts for twice this. */
+    private static final long REPEAT_SPARE_NANOS = 300_000_000_000L;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -26,6 +31,8 @@ public final class DirectoryReporter {
     private final Map<Integer, Long> reportAt = new TreeMap<>();
     /** Finding them walks every shard of the cluster, so it is done once for each version of the directory. */
     private Set<Integer> peers = Set.of();
+    /** The neighbours that hold no shard. */
+    private List<Integer> spares = List.of();
     private long peersAt = -1;
     private long rankSeen;
     /** The newest key ordered for this node, and a directory version that includes the order. */
@@ -80,12 +87,14 @@ public final class DirectoryReporter {
                     seal -> loop.later(() -> directoryWriter.report(Reports.keyInUse(seal))));
         }
         rankSeen = rank;
-        List<Integer> away = unreachable();
+        List<Integer> away = new ArrayList<>(unreachable());
+        spares.stream().filter(node -> !failureDetector.reachable(node)).forEach(away::add);
         reportAt.keySet().retainAll(away);
         long grace = TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis());
         for (int node : away) {
             if (loop.now() - reportAt.computeIfAbsent(node, _ -> loop.now() + grace) >= 0) {
-                reportAt.put(node, loop.now() + Math.min(grace, REPEAT_ABSENCE_NANOS));
+                reportAt.put(node, loop.now()
+                        + Math.min(grace, spares.contains(node) ? REPEAT_SPARE_NANOS : REPEAT_ABSENCE_NANOS));
                 long version = loop.directory.version();
                 flusher.seal(Reports.absenceDigest(loop.cluster(), node, version),
                         seal -> loop.later(() -> directoryWriter.report(Reports.absence(node, version, seal))));
@@ -96,7 +105,11 @@ public final class DirectoryReporter {
     public List<Integer> unreachable() {
         if (peersAt != loop.directory.version()) {
             peersAt = loop.directory.version();
-            peers = loop.directory.topology().shardPeers(loop.self());
+            Topology topology = loop.directory.topology();
+            peers = topology.shardPeers(loop.self());
+            spares = loop.directory.level() < Build.THIRD_LEVEL
+                    ? List.of()
+                    : Overlay.neighbours(topology, loop.self()).stream().filter(topology::isSpare).sorted().toList();
         }
         return peers.stream().filter(node -> !failureDetector.reachable(node)).sorted().toList();
     }

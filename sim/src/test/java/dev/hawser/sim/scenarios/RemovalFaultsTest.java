@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
@@ -108,6 +110,25 @@ class RemovalFaultsTest {
             s.e.cutPower();
             s.until("its seat is taken", () -> s.world.history.configuration(0).voters().contains(s.nodes.get(5).node));
             assertEquals(x.version(), s.read(s.nodes.get(5), x.token()).head());
+        });
+    }
+
+    @Test
+    void aRepairPassesOverASpareThatStaysAway() {
+        Stage.play(new Shape(5, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
+            for (int spare = 6; spare <= 7; spare++) {
+                s.operator.addNode();
+                s.until("the spare is added", s.operator::isIdle);
+            }
+            s.run(SECOND);
+            s.world.machine(6).cutPower();
+            s.run(6 * SECOND);
+            s.e.cutPower();
+            Directory directory = s.world.history.directory();
+            s.until("it is given up", () -> directory.topology().node(s.e.node).state() == NodeState.ABSENT);
+            assertEquals(NodeState.ACTIVE, directory.topology().node(6).state());
+            assertEquals(List.of(), directory.hostedShards(6));
+            assertEquals(List.of(DIRECTORY, 0), directory.hostedShards(7));
         });
     }
 }
