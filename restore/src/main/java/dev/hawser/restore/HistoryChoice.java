@@ -20,6 +20,8 @@ public record HistoryChoice(@Nullable Integer era, List<String> named, @Nullable
     public static final HistoryChoice NONE = new HistoryChoice(null, List.of(), null);
     /** Stands for the branch that was written to last, by its leaders' clocks, wherever none is named. */
     public static final String NEWEST = "newest";
+    /** The time of a branch whose end is damaged. It may be the newest, or not. */
+    static final long UNDATED = Long.MAX_VALUE;
 
     /** {@code archived} has, by shard, the last index that its newest certificate covers. */
     public record Live(LogPosition directory, Map<Integer, Long> archived) {}
@@ -56,7 +58,7 @@ public record HistoryChoice(@Nullable Integer era, List<String> named, @Nullable
         }
         if (meant.size() != 1 && named.contains(NEWEST)) {
             meant = branches.stream().max(Comparator.comparingLong(Branch::timeMillis))
-                    .filter(newest -> !newest.doubted()).stream().toList();
+                    .filter(newest -> !newest.doubted() && newest.timeMillis() != UNDATED).stream().toList();
         }
         String fork = subject + " forks into " + String.join(" and ", branches.stream().map(Branch::describe).toList());
         if (meant.size() != 1) {

@@ -108,7 +108,7 @@ final class ShardBranches {
 
     private HistoryChoice.Branch<Chain> branch(Chain chain) {
         Base base = certificates.soundBase(chain.tip);
-        long time = base == null ? Long.MAX_VALUE : base.totals().timeMillis();
+        long time = base == null ? HistoryChoice.UNDATED : base.totals().timeMillis();
         return new HistoryChoice.Branch<>(chain, chain.tip.statement().end(), time,
                 base == null
                         ? "damaged"

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.archive.Base;
@@ -93,6 +94,16 @@ class ForkTest {
         Cut cut = cut(naming(HistoryChoice.NEWEST), true);
         assertEquals(shared.end(), cut.end());
         assertNotNull(cut.damage());
+    }
+
+    @Test
+    void aBranchThatHasLostItsLastBaseIsNotTakenForTheNewest() {
+        Base shared = old.archive(0, null, 1).getLast();
+        Base givenUp = old.archive(0, shared, 2).getLast();
+        LogPosition kept = old.archive(0, shared, 1).getLast().end();
+        store.hide(new ShardObjects(store, old.cluster, 0).baseName(givenUp.digest())::equals);
+        assertNames(givenUp.end(), kept, () -> cut(naming(HistoryChoice.NEWEST), true));
+        assertEquals(kept, cut(naming(name(kept)), true).end());
     }
 
     @Test

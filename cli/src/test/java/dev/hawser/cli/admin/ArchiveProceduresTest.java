@@ -3,19 +3,14 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hawser.cli.admin.OperatedCluster.Ran;
-import dev.hawser.cli.cluster.Ports;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,11 +44,11 @@ class ArchiveProceduresTest {
             cluster.refused("archive set " + Files.createDirectory(first), "not mounted");
             Files.delete(first);
             Files.move(mounted, first);
-            copy(first, second);
+            Vaults.copy(first, second);
             append(cluster, '2');
             cluster.ok("archive flush --timeout 60");
             cluster.ok("archive set " + second);
-            copy(first, second);
+            Vaults.copy(first, second);
             append(cluster, '3');
             cluster.ok("receipt acme account 3 --out " + receipt);
             cluster.ok("archive flush --timeout 60");
@@ -61,7 +56,7 @@ class ArchiveProceduresTest {
 
             cluster.stop(oneIsDown ? new int[]{2, 3} : new int[]{1, 2, 3});
             cluster.ok("cluster restore --accept-loss --archive " + second + " --expect " + receipt + " --inventory "
-                    + inventory() + " --set memory=32MiB --out " + bundles);
+                    + Vaults.inventory(dir, 3) + " --set memory=32MiB --out " + bundles);
         }
         try (var restored = new OperatedCluster(bundles, 3, 0)) {
             restored.start(5, 6);
@@ -104,7 +99,7 @@ class ArchiveProceduresTest {
             cluster.ok("export quiet --out " + export);
 
             Path before = dir.resolve("before");
-            copy(vault, before);
+            Vaults.copy(vault, before);
             append(cluster, '2');
             cluster.ok("export acme --out " + later);
             cursors.add(cluster.ok("read acme --json").json().get("cursor").asText());
@@ -112,7 +107,7 @@ class ArchiveProceduresTest {
 
             cluster.ok("archive verify --archive " + before + " --expect " + export);
             cluster.refused("archive verify --archive " + before + " --expect " + later, "ends at entry");
-            cluster.ok("cluster restore --accept-loss --archive " + before + " --inventory " + inventory()
+            cluster.ok("cluster restore --accept-loss --archive " + before + " --inventory " + Vaults.inventory(dir, 3)
                     + " --set memory=32MiB --out " + bundles);
         }
         try (var restored = new OperatedCluster(bundles, 3, 0)) {
@@ -135,28 +130,8 @@ class ArchiveProceduresTest {
         }
     }
 
-    private Path inventory() throws IOException {
-        int base = Ports.freeBase(3);
-        return Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, 3)
-                .mapToObj(n -> "127.0.0.1,zone-" + n + "," + (base + n * Ports.PER_NODE) + "\n")
-                .collect(Collectors.joining("", "host,zone,port\n", "")));
-    }
-
     private static void append(OperatedCluster cluster, char digit) {
         Ran appended = cluster.run(cluster.profile, new byte[]{(byte) digit}, "append acme account");
         assertEquals(0, appended.exit(), appended::toString);
-    }
-
-    /** Adds what the other place lacks, as {@code rclone copy} does. */
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Path copy = to.resolve(from.relativize(file));
-                if (!Files.exists(copy)) {
-                    Files.createDirectories(copy.getParent());
-                    Files.copy(file, copy);
-                }
-            }
-        }
     }
 }

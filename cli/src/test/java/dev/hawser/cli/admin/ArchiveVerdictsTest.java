@@ -139,6 +139,9 @@ class ArchiveVerdictsTest {
             restored.ok("receipt acme s 1");
             restored.ok("trust refresh " + service);
             assertEquals(0, restored.run(service, new byte[0], "read acme s").exit());
+            Files.writeString(service,
+                    Files.readString(service).replaceFirst("key-floor = 4 .*", "key-floor = 4 removed"));
+            restored.refused("trust refresh " + service, "knows as retired the keys that node 4 may use");
             restored.ok("node add --host 127.0.0.1 --zone z --port " + Ports.freeBase(1) + " --out "
                     + dir.resolve("added"));
         }
