@@ -20,7 +20,13 @@ public abstract class AdminCommand extends HawserCommand {
     protected final void run() throws Exception {
         checkUsage();
         try (Admin admin = Admin.connect(adminProfile())) {
-            run(admin);
+            try {
+                run(admin);
+            } finally {
+                if (admin.evidence().hasOrdered()) {
+                    wrote("the directory has taken an order, which `hawser audit` lists");
+                }
+            }
         }
     }
 

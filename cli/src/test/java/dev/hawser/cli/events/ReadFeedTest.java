@@ -297,7 +297,7 @@ class ReadFeedTest {
         ByteArrayOutputStream err = new ByteArrayOutputStream();
         ToIntFunction<String> exitCode = words -> Main.run(InputStream.nullInputStream(), full, err,
                 (words + " --profile " + scratch.cluster().adminProfile()).split(" "));
-        hawser(0, "tenant", "create", "unprinted");
+        assertEquals(3, exitCode.applyAsInt("tenant create unprinted"));
         assertEquals(3, exitCode.applyAsInt("append unprinted s --format binary"));
         assertEquals(1, exitCode.applyAsInt("read unprinted s"));
         String id = client.read("unprinted", "s", ReadOptions.forward()).events().getFirst().event().id();
