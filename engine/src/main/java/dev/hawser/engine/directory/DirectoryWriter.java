@@ -23,6 +23,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,10 @@ public final class DirectoryWriter {
     private static final int REPORTS_PER_PEER_PER_SECOND = 1024;
     /** Keeps a sealed batch below the weight at which followers refuse it. */
     private static final int MAX_BATCH_BYTES = 3 << 20;
+    /** Entries are published in turn. A certificate that waited behind more would be of a head that nodes have forgotten. */
+    private static final int MAX_ORDERS_UNDER_WAY = 16;
+
+    private record Waiting(List<byte[]> records, Consumer<Reply> reply, long since) {}
 
     private record Submitted(long index, Consumer<Reply> reply, long at) {}
 
@@ -59,6 +64,8 @@ public final class DirectoryWriter {
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
     /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
     private final Set<List<Integer>> takenThisSecond = new HashSet<>();
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private int ordersUnderWay;
     private List<byte[]> firstOrders = List.of();
     private boolean publishing;
     private boolean onlyMovesWait = true;
@@ -109,7 +116,7 @@ public final class DirectoryWriter {
         firstOrders = List.of();
         // They share an entry, so the directory has all or none.
         if (loop.directory.wantsReport(orders.getFirst())) {
-            append(orders, reply -> firstOrders = reply instanceof Reply.Appended ? List.of() : orders);
+            propose(orders, reply -> firstOrders = reply instanceof Reply.Appended ? List.of() : orders);
         }
     }
 
@@ -140,7 +147,7 @@ public final class DirectoryWriter {
         byte[] certificate = endorsements.add(report);
         if (certificate != null && isNew(certificate)) {
             // Clients wait for it before they use a new tenant or node, so it does not wait for company.
-            append(List.of(certificate), _ -> {});
+            propose(List.of(certificate), _ -> {});
         } else if (isNew(report)) {
             int rekeyed = Reports.nodeWithNewKey(report);
             if (rekeyed != 0) {
@@ -161,14 +168,34 @@ public final class DirectoryWriter {
     }
 
     private void appendReports() {
-        append(List.copyOf(reports), _ -> {});
+        propose(List.copyOf(reports), _ -> {});
         reports.clear();
         onlyMovesWait = true;
         reportsAppendedAt = loop.now();
     }
 
-    /** Replies once the records are committed and applied here, with their directory index as the version. */
+    /** For orders. Replies once they are committed and applied here, with their directory index as the version. */
     public void append(List<byte[]> records, Consumer<Reply> reply) {
+        waiting.add(new Waiting(records, reply, loop.now()));
+        admitOrders();
+    }
+
+    private void admitOrders() {
+        while (!waiting.isEmpty() && loop.now() - waiting.element().since > shards.host.timing().patience()) {
+            waiting.remove().reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "too many orders wait their turn"));
+        }
+        while (!waiting.isEmpty() && ordersUnderWay < MAX_ORDERS_UNDER_WAY) {
+            Waiting order = waiting.remove();
+            ordersUnderWay++;
+            propose(order.records, answer -> {
+                ordersUnderWay--;
+                loop.later(this::admitOrders);
+                order.reply.accept(answer);
+            });
+        }
+    }
+
+    private void propose(List<byte[]> records, Consumer<Reply> reply) {
         HostedShard shard = shards.get(Shards.DIRECTORY);
         if (shard == null) {
             reply.accept(shards.misrouted(Shards.DIRECTORY));
@@ -287,9 +314,10 @@ public final class DirectoryWriter {
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
         appendFirstOrders();
+        admitOrders();
         List<byte[]> newKeys = keyReports.takeDue(Limits.APPEND_EVENTS);
         if (!newKeys.isEmpty()) {
-            append(newKeys, _ -> {});
+            propose(newKeys, _ -> {});
         }
         long gather = onlyMovesWait ? settlingNanos() : loop.timeouts.retry();
         if (!reports.isEmpty() && loop.now() - reportsAppendedAt >= gather) {
