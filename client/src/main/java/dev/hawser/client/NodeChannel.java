@@ -80,6 +80,8 @@ final class NodeChannel implements NodeConnection.Listener {
     private @Nullable String trouble;
     private boolean everFailed;
     private long failedAt;
+    /** Why the last attempt to connect failed, if that was more than the network's fault. */
+    private @Nullable Refusal refusal;
     private long redialAt;
     private long heardAt;
     private long lateUntil;
@@ -153,6 +155,16 @@ final class NodeChannel implements NodeConnection.Listener {
     /** Whether an attempt to connect has failed since {@code time}, with none succeeding after it. */
     boolean failedSince(long time) {
         return connection == null && everFailed && failedAt - time >= 0;
+    }
+
+    /** Whether another node than this channel's was at its address when it last tried to connect. */
+    boolean metAnother() {
+        return refusal == Refusal.WRONG_NODE;
+    }
+
+    /** Whether the last attempt to connect showed a fault of the profile, which waiting will not mend. */
+    boolean metAStranger() {
+        return refusal == Refusal.UNTRUSTED || refusal == Refusal.WRONG_CLUSTER || refusal == Refusal.WRONG_VERSION;
     }
 
     Reply.Failure setback() {
@@ -342,6 +354,7 @@ final class NodeChannel implements NodeConnection.Listener {
         connection = opened;
         node = opened.node().node();
         trouble = null;
+        refusal = null;
         quietMillis = 0;
         lastAnswer.note(io.nanos());
         redialAt = io.nanos() + REDIAL_NANOS;
@@ -354,7 +367,8 @@ final class NodeChannel implements NodeConnection.Listener {
         trouble = "cannot be reached: " + describe(failure);
         everFailed = true;
         failedAt = io.nanos();
-        redialAt = failedAt + (Refusal.of(failure) == null ? REDIAL_NANOS : REDIAL_REFUSED_NANOS);
+        refusal = Refusal.of(failure);
+        redialAt = failedAt + (refusal == null ? REDIAL_NANOS : REDIAL_REFUSED_NANOS);
         rerouteAwaiting();
     }
 

@@ -89,7 +89,7 @@ final class Router implements NodeChannel.Observer {
             leaseQueue.releaseIfDecided(PendingCall.NO_SHARD);
             return true;
         }
-        if (routingTable.unreachableSince(call.startedAt)) {
+        if (routingTable.isHopeless(call)) {
             ioThread.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
                     rounds.read(machine -> machine.obstacle(Shards.DIRECTORY))
                             + ". Check that the cluster is running and that the profile is its own"));
@@ -126,7 +126,14 @@ final class Router implements NodeChannel.Observer {
             ioThread.finish(call, refusal);
         } else {
             call.lastNode = call.shard == PendingCall.NO_SHARD && call.leaseTries > 0 ? node.node() : call.lastNode;
-            leaseQueue.hold(shard, node, call, () -> dispatch(call));
+            int tries = call.leaseTries;
+            leaseQueue.hold(shard, node, call, () -> {
+                // Each generation of a moving shard confirms only its own members.
+                if (call.leaseTries > tries && call.pinned == 0 && routingTable.isMoving(call)) {
+                    tryNext(call, routingTable.any(call));
+                }
+                dispatch(call);
+            });
         }
         return false;
     }

@@ -93,13 +93,14 @@ final class RoutingTable {
         return channel == null || channel.usable() ? channel : detours.to(node);
     }
 
-    /** The channel that is kept to an address, as a member's or a seed's. */
+    /** The channel that is kept to an address, as a member's or a seed's, unless another node has taken that address. */
     @Nullable
     NodeChannel linkAt(String address, int node) {
         NodeChannel member = channels.get(node);
-        return member != null && member.address.equals(address)
+        NodeChannel kept = member != null && member.address.equals(address)
                 ? member
                 : seeds.stream().filter(seed -> seed.address.equals(address)).findFirst().orElse(null);
+        return kept == null || kept.metAnother() ? null : kept;
     }
 
     /** A channel for one question, which the routes cannot close and which refuses only the keys that are so known. */
@@ -195,10 +196,10 @@ final class RoutingTable {
     /** The shards whose members can confirm a node for a request that concerns no shard. */
     List<Integer> witnessShards(int node) {
         return witnessShards.computeIfAbsent(node, key -> {
-            Set<Set<Integer>> sets = new HashSet<>();
+            Set<List<Set<Integer>>> sets = new HashSet<>();
             return IntStream.range(Shards.DIRECTORY, map().shardCount())
                     .filter(shard -> (shard == Shards.DIRECTORY || map().seating(shard).seats(node))
-                            && sets.add(Set.copyOf(map().seating(shard).generations().get(0))))
+                            && sets.add(map().seating(shard).generations().stream().map(Set::copyOf).toList()))
                     .limit(1 + MAX_WITNESS_SHARDS).boxed().toList();
         });
     }
@@ -290,12 +291,30 @@ final class RoutingTable {
     }
 
     List<Integer> candidates(PendingCall call) {
-        return call.shard == PendingCall.NO_SHARD ? nodes : proven().routes.shards().get(call.shard);
+        if (call.shard == PendingCall.NO_SHARD) {
+            return nodes;
+        }
+        List<Integer> settled = proven().routes.shards().get(call.shard);
+        // A move can end long before the directory records it, so its new members are tried once the old have failed.
+        if (!isMoving(call) || (call.attempts + call.leaseTries < settled.size() && settled.stream()
+                .map(this::link).anyMatch(channel -> channel != null && !channel.inTrouble()))) {
+            return settled;
+        }
+        return map().seating(call.shard).generations().stream().flatMap(List::stream).distinct().filter(this::isMember)
+                .toList();
     }
 
-    /** Whether the cluster has never proved its routes, and every seed has failed since {@code time}. */
-    boolean unreachableSince(long time) {
-        return proven == null && !seeds.isEmpty() && seeds.stream().allMatch(seed -> seed.failedSince(time));
+    boolean isMoving(PendingCall call) {
+        return call.shard != PendingCall.NO_SHARD && map().seating(call.shard).generations().size() > 1;
+    }
+
+    /**
+     * Whether a call need not wait for the first routes, because every seed has failed since it began. Only an operator's
+     * look at a cluster gives up on seeds that may yet start.
+     */
+    boolean isHopeless(PendingCall call) {
+        return proven == null && !seeds.isEmpty() && seeds.stream()
+                .allMatch(seed -> seed.failedSince(call.startedAt) && (!call.needsLease || seed.metAStranger()));
     }
 
     void tick(int millis) {

@@ -62,6 +62,8 @@ final class MockCluster implements AutoCloseable {
     volatile int leader = 1;
     volatile long routesVersion = 1;
     volatile List<Integer> members = List.of(1, 2, 3);
+    /** Those of a move that is ordered and not yet recorded, if there is one. */
+    volatile List<Integer> successors = List.of();
     volatile int listedNodes;
     volatile List<Integer> signers = List.of(2, 3);
 
@@ -72,8 +74,8 @@ final class MockCluster implements AutoCloseable {
         final CountDownLatch thaw = new CountDownLatch(1);
         final List<Runnable> unanswered = new ArrayList<>();
         final ClientPort port;
-        final Acceptor acceptor;
-        final String address;
+        volatile Acceptor acceptor;
+        volatile String address;
         volatile long keyFloor;
         volatile SslContext tls;
 
@@ -87,7 +89,11 @@ final class MockCluster implements AutoCloseable {
                     replyTo.accept(reply != null ? reply : answer(id, request));
                 }
             }, 1 << 30, refusal -> {});
-            acceptor = new Acceptor(loop, "clients", "127.0.0.1:0", () -> tls, 100, secured -> {
+            listenAt("127.0.0.1:0");
+        }
+
+        void listenAt(String where) throws IOException {
+            acceptor = new Acceptor(loop, "clients", where, () -> tls, 100, secured -> {
                 connections.incrementAndGet();
                 port.serve(secured);
             }, refusal -> {});
@@ -150,7 +156,8 @@ final class MockCluster implements AutoCloseable {
                 nodes.stream().limit(listedNodes).map(node -> new Reply.NodeRoute(node.id, node.address, node.keyFloor))
                         .toList(),
                 List.of(new ClusterMap.Seating(0, List.of(authority.genesis.voters(Shards.DIRECTORY))),
-                        new ClusterMap.Seating(0, List.of(shardMembers))));
+                        new ClusterMap.Seating(0,
+                                successors.isEmpty() ? List.of(shardMembers) : List.of(shardMembers, successors))));
     }
 
     Reply.Routes routes() {
@@ -193,7 +200,7 @@ final class MockCluster implements AutoCloseable {
         } else if (request instanceof Request.Append append) {
             return node == leader ? append(append) : misrouted;
         } else if (request instanceof Request.Read read) {
-            return members.contains(node) ? page(node, read) : misrouted;
+            return (successors.isEmpty() ? members : successors).contains(node) ? page(node, read) : misrouted;
         } else if (request instanceof Request.Feed feed) {
             return new Reply.FeedPage(List.of(), feed.after(), false);
         }

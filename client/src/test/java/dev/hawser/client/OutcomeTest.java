@@ -113,7 +113,8 @@ class OutcomeTest extends ClientFixture {
     @Test
     void aClusterThatIsNotRunningIsNamedAsTheCause() {
         cluster.node(2).kill();
-        String message = assertFails(ErrorCode.UNAVAILABLE, () -> client.append("t", "s", event("a"))).getMessage();
+        String message = assertFails(ErrorCode.UNAVAILABLE,
+                () -> client.withTimeout(Duration.ofSeconds(2)).append("t", "s", event("a"))).getMessage();
         assertTrue(message.contains("no seed node answers") && message.contains(cluster.node(2).address), message);
     }
 
