@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's HTTPS certificate. It follows its files, and keeps the last good one while they cannot be used. */
@@ -20,7 +22,7 @@ final class OwnCertificate {
     private final Alarms alarms;
     private PemFiles inUse;
     private PemFiles lastRead;
-    private X509Certificate leaf;
+    private List<X509Certificate> chain;
     private @Nullable String alarm;
     private volatile SslContext tls;
 
@@ -31,7 +33,7 @@ final class OwnCertificate {
         inUse = PemFiles.read(paths.certificate(), paths.key());
         lastRead = inUse;
         TlsKey key = inUse.parse();
-        leaf = key.chain().getFirst();
+        chain = key.chain();
         tls = key.serving();
     }
 
@@ -64,14 +66,30 @@ final class OwnCertificate {
         if (!isValid(next, Duration.ZERO)) {
             throw new IOException("the one in " + paths.certificate() + " is " + validity(next));
         }
+        // Callers may hold a root, but an intermediate that they were shown until now they will need again.
+        if (issuer(next, key.chain()).isEmpty() && issuer(next, chain).filter(each -> !isRoot(each)).isPresent()) {
+            throw new IOException("the chain in " + paths.certificate() + " is cut short: it lacks "
+                    + next.getIssuerX500Principal());
+        }
         tls = key.serving();
         inUse = files;
-        leaf = next;
+        chain = key.chain();
         alarms.log("HTTPS now shows the certificate in " + paths.certificate() + ", " + validity(next));
+    }
+
+    private static Optional<X509Certificate> issuer(X509Certificate certificate, List<X509Certificate> among) {
+        return among.stream()
+                .filter(each -> each.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+                .findFirst();
+    }
+
+    private static boolean isRoot(X509Certificate certificate) {
+        return certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
     }
 
     /** A certificate that lasts only days is renewed late, so it is not warned of before its last tenth. */
     private @Nullable String aboutDates() {
+        X509Certificate leaf = chain.getFirst();
         Duration tenth = Duration.between(leaf.getNotBefore().toInstant(), leaf.getNotAfter().toInstant())
                 .dividedBy(10);
         return isValid(leaf, tenth.compareTo(EXPIRY_WARNING) < 0 ? tenth : EXPIRY_WARNING)

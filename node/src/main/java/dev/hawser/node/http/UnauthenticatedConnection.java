@@ -11,6 +11,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
     /** Handshakes that succeed meanwhile bring a turn forward. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int SILENCE_SECONDS = 10;
 
     /** The pipeline events that say what a request's head has shown. */
     enum Shown {
@@ -46,6 +48,17 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
         this.budget = budget;
         this.tls = tls;
         this.refused = refused;
+    }
+
+    /** TLS times a handshake only from its first bytes. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Future<?> silence = context.executor().schedule(() -> {
+            if (!shaking && early.isEmpty()) {
+                refuse(Refusal.HANDSHAKE_TIMEOUT);
+            }
+        }, SILENCE_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> silence.cancel(false));
     }
 
     @Override

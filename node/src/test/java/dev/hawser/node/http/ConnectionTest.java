@@ -309,6 +309,16 @@ class ConnectionTest implements Backend {
     }
 
     @Test
+    void aConnectionThatNeverBeginsItsHandshakeEndsAfterTenSeconds() {
+        EmbeddedChannel channel = arrive(new HandshakeBudget(), 1);
+        pass(channel, 9);
+        assertTrue(channel.isOpen());
+        pass(channel, 2);
+        assertEquals(List.of(Refusal.HANDSHAKE_TIMEOUT), refusals);
+        assertFalse(channel.isOpen());
+    }
+
+    @Test
     void aHeadThatTricklesInDoesNotKeepTheConnection() {
         EmbeddedChannel channel = open();
         exchange(channel, "GET /healthz HTTP/1.1\r\n");

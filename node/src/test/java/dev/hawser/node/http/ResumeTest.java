@@ -14,9 +14,13 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.directory.records.Access;
 import dev.hawser.node.http.HttpCluster.Answer;
+import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -90,6 +94,25 @@ class ResumeTest {
         assertEquals(List.of("3", "4"),
                 cluster.get(3, key, feed + "?cursor=" + afterB).json().findValuesAsText("data"));
         assertEquals(400, cluster.get(1, key, feed + "?start=now").status());
+    }
+
+    @Test
+    void aCallerThatClosesItsHalfOfTheConnectionGetsItsReplies() throws IOException {
+        String key = cluster.tenant("half", 1);
+        URI node = cluster.request(1, key, "/").build().uri();
+        String body = "{\"events\": [{\"data\": 1}]}";
+        try (Socket socket = cluster.http.sslContext().getSocketFactory().createSocket(node.getHost(),
+                node.getPort())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/tenants/half/streams/s/events HTTP/1.1\r\nAuthorization: Bearer " + key
+                            + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body).repeat(3)
+                            .getBytes(StandardCharsets.US_ASCII));
+            socket.shutdownOutput();
+            socket.setSoTimeout(40_000);
+            String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+            KnownBug.shows("no reply", () -> assertTrue(replies.matches("(?s)(HTTP/1.1 201.*){3}"),
+                    replies.matches("(?s)(HTTP/1.1 201[^}]*}){0,2}") ? "no reply to the last" : replies));
+        }
     }
 
     @Test
