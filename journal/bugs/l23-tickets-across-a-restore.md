@@ -14,3 +14,6 @@
   `aBatchOfAShardThatNoLongerAnswersIsNotSavedAndComesAgain`.
 - **Cost.** One more round of requests before each save, which over HTTP is each batch. When a shard goes down, its worker handles up to one
   batch or one second of events again.
+- **A bug in the fix.** A model tester, whose part was these fixes, found that `leave` then got 200 though a shard was down and nothing was saved.
+  It now gets 503, and Java's `close` throws. A ticket does not say which shards its batch came from, so one that was passed only over a neighbour's
+  entries counts too.

@@ -75,6 +75,7 @@ public final class Importer {
     }
 
     private final BiConsumer<Request, Consumer<Reply>> sender;
+    private final Runnable requireMayBlock;
     private final String key;
     private final long patienceNanos;
     private final Map<Name, Lane> lanes = new HashMap<>();
@@ -91,12 +92,18 @@ public final class Importer {
 
     /** @param patience how long to go on trying while nothing can be stored, as in an outage */
     public Importer(HawserClient client, Duration patience) {
-        this(client::sendParsed, client.key(), patience);
+        this(client::sendParsed, client.scheduler()::requireMayBlock, client.key(), patience);
     }
 
     /** For a server, which has its own way to the shards. */
     public Importer(BiConsumer<Request, Consumer<Reply>> sender, String key, Duration patience) {
+        this(sender, () -> {}, key, patience);
+    }
+
+    private Importer(BiConsumer<Request, Consumer<Reply>> sender, Runnable requireMayBlock, String key,
+            Duration patience) {
         this.sender = sender;
+        this.requireMayBlock = requireMayBlock;
         this.key = key;
         patienceNanos = patience.toNanos();
     }
@@ -132,6 +139,7 @@ public final class Importer {
 
     /** As {@link #add}, for a caller that has itself parsed the event's JSON. */
     public void addParsed(long number, String tenant, String stream, Event event) throws InterruptedException {
+        requireMayBlock.run();
         lanes.computeIfAbsent(new Name(tenant, stream), name -> {
             ready.add(new Lane(name));
             return ready.getLast();
@@ -163,6 +171,7 @@ public final class Importer {
      * {@link OutcomeUnknownException} if its patience runs out. After either, start again with another importer.
      */
     public void finish() throws InterruptedException {
+        requireMayBlock.run();
         for (send(); sentBytes > 0; send()) {
             take(answers.take());
         }

@@ -16,10 +16,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HawserClientTest extends ClientFixture {
+    @Test
+    void anImporterRefusesToWaitOnAnIoThread() {
+        Importer importer = new Importer(client, Duration.ofSeconds(1));
+        CompletableFuture<Throwable> thrown = new CompletableFuture<>();
+        client.send(new Request.Locate(MockCluster.KEY, "t"), reply -> {
+            try {
+                importer.add(1, "t", "s", event("a").get(0));
+                importer.finish();
+            } catch (InterruptedException | RuntimeException e) {
+                thrown.complete(e);
+            }
+        });
+        assertEquals(IllegalStateException.class, thrown.orTimeout(20, TimeUnit.SECONDS).join().getClass());
+    }
+
     @Test
     void pagesBothWays() {
         IntStream.rangeClosed(1, 5).forEach(i -> client.append("t", "s", event("e" + i)));

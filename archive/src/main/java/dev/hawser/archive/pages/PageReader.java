@@ -10,8 +10,12 @@ import java.util.function.Function;
 public record PageReader(int shard, Source source, PageCache cache, Shelf shelf) {
     static final int LEAST_WINDOW_BYTES = 256 << 10;
     private static final int MOST_WINDOW_BYTES = 4 << 20;
-    /** A decoded page takes up to about this many times its bytes. */
-    private static final int DECODED_WEIGHT = 3;
+
+    /** A page as it is cached, which can be many times its stored size. */
+    public interface Decoded {
+        /** About how much of the heap it takes. */
+        int heapBytes();
+    }
 
     private record Window(int shard, ObjectId object, int offset) {}
 
@@ -25,18 +29,18 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
     }
 
     /** The page as {@code decode} makes it, which must be the same function whenever that page is asked for. */
-    public <T> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode) {
+    public <T extends Decoded> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode) {
         return decoded(page, type, decode, false);
     }
 
     /** The same, for a page that may be worth keeping on the shelf too. */
-    public <T> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode, boolean shelves) {
+    public <T extends Decoded> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode, boolean shelves) {
         Object cached = cache.get(page.hash());
         if (type.isInstance(cached)) {
             return type.cast(cached);
         }
         T decoded = decode.apply(shelves ? throughShelf(page) : bytes(page));
-        cache.put(page.hash(), decoded, DECODED_WEIGHT * page.length());
+        cache.put(page.hash(), decoded, decoded.heapBytes());
         return decoded;
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.archive.shard;
 
+import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
@@ -8,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A page of consecutive entries' positions and owners. Tokens are checked, and neighbours passed over, without a body. */
-record Slots(List<ArchivedLog.Slot> slots) {
+record Slots(List<ArchivedLog.Slot> slots) implements PageReader.Decoded {
     static final int PER_PAGE = 512;
+    private static final int SLOT_BYTES = 120;
 
     static void write(LogPosition position, long owner, WireWriter page) {
         if (page.size() == 0) {
@@ -25,6 +27,11 @@ record Slots(List<ArchivedLog.Slot> slots) {
             slots.add(new ArchivedLog.Slot(new LogPosition(in.number(), index, Hash.read(in)), in.i64()));
         }
         return new Slots(slots);
+    }
+
+    @Override
+    public int heapBytes() {
+        return SLOT_BYTES * slots.size();
     }
 
     boolean has(long index) {

@@ -1,5 +1,6 @@
 package dev.hawser.archive.table;
 
+import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
@@ -11,7 +12,9 @@ import java.util.List;
  * A page of a table. A leaf holds rows. Any other page has a row for each page below it: that page's last key, and as
  * the value its {@link PageRef}, followed by its {@link Filter} if it is a leaf.
  */
-record TablePage(List<Row> rows) {
+record TablePage(List<Row> rows) implements PageReader.Decoded {
+    /** A row, the heads of its two arrays, and its place in the list. */
+    private static final int ROW_BYTES = 72;
     private static final byte[] NOTHING = {};
 
     /** Each key leaves out the bytes that it shares with the one before. */
@@ -27,6 +30,11 @@ record TablePage(List<Row> rows) {
             before = key;
         }
         return new TablePage(rows);
+    }
+
+    @Override
+    public int heapBytes() {
+        return rows.stream().mapToInt(row -> ROW_BYTES + row.key().length + row.value().length).sum();
     }
 
     /** The place of the first row at or after a key, which is the count if there is none. */

@@ -24,8 +24,12 @@ import java.util.stream.Stream;
 record Roster(long founded, long types, long lastEviction, List<Member> members, List<Long> owners) {
     static final Roster NONE = new Roster(0, 0, 0, List.of(), List.of());
     static final long NOBODY = 0;
-    /** So that an owner takes one byte, and a roster of 4,096 shards fits in an event's metadata. */
+    /** So that an owner takes one byte. */
     static final int MOST_MEMBERS = 255;
+    static final int MOST_SHARDS = 12_000;
+    /** What an event's metadata leaves for members and owners, in base64 and beside the other fields. */
+    private static final int ROOM_BYTES = 12_200;
+    private static final int MEMBER_BYTES = 21;
 
     private static final String OPENING = "{\"group\":\"";
     private static final String CLOSING = "\"}";
@@ -67,7 +71,8 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
 
     /** A worker that would get no shard stays outside, so that spare ones leave nothing behind when they die. */
     boolean hasRoom() {
-        return members.size() < Math.min(owners.size(), MOST_MEMBERS);
+        return members.size() < Math.min(owners.size(), MOST_MEMBERS)
+                && (members.size() + 1) * MEMBER_BYTES + owners.size() <= ROOM_BYTES;
     }
 
     boolean hasWrittenSinceEviction(long id) {

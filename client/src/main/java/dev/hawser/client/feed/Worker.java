@@ -76,6 +76,10 @@ public final class Worker implements AutoCloseable {
     private boolean closed;
 
     Worker(Group group, Feeds feeds, FeedShards shards, Scheduler scheduler, LongSupplier clock) {
+        if (shards.width() > Roster.MOST_SHARDS) {
+            throw refusal(ErrorCode.TOO_LARGE, "a group shares at most " + Roster.MOST_SHARDS
+                    + " shards, and this feed has " + shards.width() + "; follow it with a position");
+        }
         this.group = group;
         this.feeds = feeds;
         this.shards = shards;
@@ -324,6 +328,10 @@ public final class Worker implements AutoCloseable {
 
     /** If its places are in doubt, the worker goes back to the saved ones. It still writes, to fence its earlier tries. */
     private void write(Cursor saved, boolean sound, Roster next, long version) {
+        if (!sound && unsaved && closed) {
+            throw refusal(ErrorCode.UNAVAILABLE, "a shard that this worker has read does not answer, so it has"
+                    + " neither saved nor left");
+        }
         saved.catchUp(done, slot -> sound && owns(slot));
         Positions.settle(positions.write(group.name(), saved.text(), next, version));
         if (!sound) {

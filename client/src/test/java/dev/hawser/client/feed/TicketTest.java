@@ -116,6 +116,9 @@ class TicketTest extends GroupFixture {
         List<StoredEvent> events = shards.append("acme", shards.streamOn(loseableShard()), 1);
         Step holding = step(GROUP, joined);
         shards.deadShard = loseableShard();
+        assertEquals(ErrorCode.UNAVAILABLE, assertThrows(HawserException.class,
+                feeds.worker(GROUP, () -> now).resume(holding.ticket)::close).code(),
+                "leaving would say that it is saved");
         Step told = step(GROUP, holding);
         assertTrue(told.fenced);
         shards.deadShard = -1;

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -191,6 +193,21 @@ class WorkerTest extends GroupFixture {
             assertTrue(batches < 30, batches + " batches");
             worker.close();
         }
+    }
+
+    @Test
+    void aRosterFitsInAnEventsMetadataAndAWiderFeedIsRefused() {
+        long late = 1L << 60;
+        for (int width : List.of(4096, 8000, 12_000)) {
+            Roster full = new Roster(late, -1, late, List.of(), Collections.nCopies(width, Roster.NOBODY));
+            for (long id = 1; full.hasRoom(); id++) {
+                full = full.with(new Roster.Member(id, late, (int) Group.MOST_PATIENCE.toMillis()));
+            }
+            assertTrue(full.members().size() > 1 && full.encode().length <= Limits.METADATA_BYTES, width + " shards");
+        }
+        assertEquals(ErrorCode.TOO_LARGE, assertThrows(HawserException.class,
+                () -> new FakeShards(12_001).feeds("c").resume(GROUP.withScope(FeedScope.ofAllTenants()), null))
+                .code());
     }
 
     @Test

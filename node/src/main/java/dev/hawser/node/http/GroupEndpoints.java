@@ -26,7 +26,8 @@ final class GroupEndpoints {
 
     /** The requests of one call. They end when its caller has gone, or a wait could rejoin for a worker that has since left. */
     private static final class Step implements Feeds.Sender {
-        private static final Reply GONE = Reply.Failure.of(ErrorCode.BAD_REQUEST, "the caller has gone");
+        private static final Reply GONE = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+                "keep the connection open, in both directions, until the reply has come");
 
         private final Feeds.Sender sender;
         private final BooleanSupplier isAwaited;
@@ -63,7 +64,7 @@ final class GroupEndpoints {
     CompletableFuture<Response> next(HttpCall call) {
         Duration wait = Duration
                 .ofSeconds(Math.min(call.target().number("wait", 0, WAIT_SECONDS), LONGEST_WAIT_SECONDS));
-        return as(call, worker -> {
+        return as(call, call.isAwaited(), worker -> {
             boolean kept = worker.save();
             FeedBatch batch = worker.next(wait);
             Reply.Failure trouble = worker.trouble();
@@ -80,18 +81,18 @@ final class GroupEndpoints {
     }
 
     CompletableFuture<Response> leave(HttpCall call) {
-        return as(call, worker -> {
+        return as(call, () -> true, worker -> {
             worker.close();
             return Response.json(200, JsonWriting.object(16, json -> {}));
         });
     }
 
-    private CompletableFuture<Response> as(HttpCall call, Function<Worker, Response> work) {
+    private CompletableFuture<Response> as(HttpCall call, BooleanSupplier goesOn, Function<Worker, Response> work) {
         String key = call.key();
         Group group = group(call);
         String ticket = ticket(call);
         call.reserve(Resource.STREAMS, 1);
-        Step step = new Step(sender, call.isAwaited());
+        Step step = new Step(sender, goesOn);
         Feeds feeds = new Feeds(new FeedLease(step, call.reservation()), key, backend.cluster(),
                 backend.bulk(call.reservation().payer()));
         return PositionEndpoints.blocking(() -> {

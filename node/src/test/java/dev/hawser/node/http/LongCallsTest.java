@@ -90,7 +90,7 @@ class LongCallsTest implements Backend {
         CompletableFuture<Response> waiting = groups.next(call(GROUP + "next?wait=3", ticket, awaited));
         Await.until("it waits", () -> feedRequests.get() > before);
         awaited.set(false);
-        groups.leave(call(GROUP + "leave", ticket, new AtomicBoolean(true))).join();
+        groups.leave(call(GROUP + "leave", ticket, awaited)).join();
         waiting.handle((_, _) -> true).join();
         assertEquals(2, saves.size(), "a join and a leave");
     }
