@@ -4,6 +4,11 @@
 - **How it showed.** For over three minutes after the store was back, appends got `disk_full` on and off. The busiest shard was archived at one small volume every 5 s.
 - **Cause.** While disks are full, each volume waits for the trim of the last, and that passed through three timers of a second. And a full member that held an offered base's end
   ignored the certificate, so it trimmed nothing until the archive had passed the end of its log.
-- **Fix.** A leader that has spare room judges and trims that shard at once, and then goes on. A member trims under an offered certificate.
-- **Tests.** `TrimmingTest.theBacklogOfFullDisksIsArchivedWithoutPauses` and `aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered`.
-- **Cost.** Certificates use up the reserve faster while compaction catches up. Below half of it the old pace holds.
+- **Fix, of the second cause.** A member trims under an offered certificate. The tester's rig (seed 9, 120 s, five nodes on four cores) then stalled for 42 s and 26 s, counting the
+  outages themselves, and broke no promise. The old build was not run on those cores.
+- **What failed.** The leader judged and trimmed at once, and went on without the timers. Full followers still trim and compact by theirs, so the certificates used up one's
+  whole reserve, and it never wrote again (`disksThatFilledDuringAnOutageEmptyByThemselves`, seed 2). That is worse than the wait, so it was undone. A leader would have to
+  know how much of its reserve each member has left.
+- **Still open.** While full disks stop a shard, it archives one volume in about 3 s: 16 MiB with the default `memory`, and under 1 MiB in that rig.
+- **Tests.** `TrimmingTest.aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered`. `theBacklogOfFullDisksIsArchivedWithoutPauses` is expected to fail.
+- **Cost.** None.

@@ -7,8 +7,12 @@
 - **Fix.** Each member reads back every piece that it is about to give up, with its slots, and a whole volume before its first entry goes. It reads each table when a trim first
   relies on it. No cached page counts, and a trim covers 16 volumes at most, so it follows soon after the reading. Any work that misses an object, the scrub included, starts a
   [rewrite](h10-store-loses-its-last-writes.md).
+- **The same mistake elsewhere.** A member that starts from the newest base does without entries that nobody has trimmed. A move to new members, or disks that filled in turn, took
+  every copy of a damaged volume that way. The leader now reads back what it still holds before such an offer (`OfferLooks`), unless the shard is short of copies.
 - **Rejected.** Having the trim consult the scrub, which helps only for damage that a sample meets. Making each base again, as a signer does: five members would do the costliest
   part of archiving that three do now. Reading the whole index for each trim: a table can have 3 GB, and follows from the volumes.
-- **Tests.** `FailingStoreTest.oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain` and `whatIsLostIsWrittenAgainThoughNoTrimIsDue`; planted as `trim-after-a-sample`.
+- **Tests.** `FailingStoreTest.oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain`, `whatIsLostIsWrittenAgainThoughNoTrimIsDue`,
+  `aMoveDoesNotTakeTheLastCopiesOfADamagedVolume` and `aFullMemberKeepsItsCopyOfADamagedVolume`; planted as `trim-after-a-sample`.
 - **Cost.** Each replica downloads and hashes each volume once more, or twice if it trims it in parts, and each table once. This was not timed. If a volume is lost after every
-  member has trimmed a part of it, they keep the rest, and trim that shard no further until it is put back.
+  member has trimmed a part of it, they keep the rest, and trim that shard no further until it is put back. A trimmed shard's move first downloads the archived log that
+  its leader keeps, three days of it by default, so it is no longer quick for a busy shard.

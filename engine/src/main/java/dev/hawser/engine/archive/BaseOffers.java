@@ -20,12 +20,14 @@ final class BaseOffers {
     private final ShardSet set;
     private final Loop loop;
     private final Proofs proofs;
+    private final OfferLooks looks;
     private final ArchiveCopies copy;
 
-    BaseOffers(ShardSet set, Proofs proofs) {
+    BaseOffers(ShardSet set, Proofs proofs, OfferLooks looks) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
+        this.looks = looks;
         copy = new ArchiveCopies(set);
     }
 
@@ -34,7 +36,8 @@ final class BaseOffers {
         int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
-        if (shard == null || stored == null) {
+        // A shard that is short of copies gives up none for this one, and cannot wait.
+        if (shard == null || stored == null || (backlog.urgency() == Urgency.MOVE && !looks.allowOffer(shard))) {
             return;
         }
         ArchiveCertificate newest = shard.replica.log().archived();
@@ -58,7 +61,7 @@ final class BaseOffers {
     void offerNewest(HostedShard shard, int node) {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (node != loop.self() && newest != null
-                && areInForce(shard.id, newest.statement().generation(), newest.seals())) {
+                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.allowOffer(shard)) {
             set.host.send(node, new Message.BaseOffer(shard.id, newest));
         }
     }

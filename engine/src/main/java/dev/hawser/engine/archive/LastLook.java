@@ -11,9 +11,11 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
-import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Comes before a trim. Days may have passed since a volume was certified, so each member reads back every byte that is to
@@ -25,24 +27,50 @@ final class LastLook {
     private static final int MOST_VOLUMES = 16;
     private static final int CACHE_BYTES = 2 << 20;
 
+    /** What has been read back. Another look can go on from it. */
+    static final class Seen {
+        private final Set<Table> tables = new HashSet<>();
+        private long next;
+
+        /** An entry of the volume that is to be read next. */
+        long place() {
+            return next;
+        }
+    }
+
     private final Store store;
     private final ShardObjects objects;
     private final PageReader pages;
     private final ArchivedLog archived;
-    private final ArrayDeque<TableCheck> tables = new ArrayDeque<>();
+    private final Seen seen;
+    private final boolean mayEndEarly;
     private long through;
-    private long next;
     private int volumes;
+    private @Nullable TableCheck check;
 
-    /** {@code through} ends a stored run. */
-    LastLook(Store store, ShardObjects objects, Base base, long through) {
+    private LastLook(Store store, ShardObjects objects, Base base, long through, Seen seen, boolean mayEndEarly) {
         this.store = store;
         this.objects = objects;
         this.through = through;
+        this.seen = seen;
+        this.mayEndEarly = mayEndEarly;
         // A cache of its own, since a page that was read long ago proves nothing of the store.
         pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
         archived = new ArchivedLog(objects.cluster(), base, pages, pages);
-        next = store.trims().trimmed(objects.shard()) + 1;
+        StoredBase stored = store.trims().base(objects.shard());
+        seen.next = Math.max(seen.next, stored == null ? 1 : stored.trimmed().index() + 1);
+        // Each table is read once, by the first trim that relies on it. One that is lost later follows from the volumes.
+        seen.tables.addAll(stored == null ? List.of() : relied(stored.base(), stored.trimmed().index()));
+    }
+
+    /** {@code through} ends a stored run. */
+    static LastLook beforeTrim(Store store, ShardObjects objects, Base base, long through, Seen seen) {
+        return new LastLook(store, objects, base, through, seen, true);
+    }
+
+    /** Of all that the base covers and this replica has not trimmed. */
+    static LastLook beforeOffer(Store store, ShardObjects objects, Base base, Seen seen) {
+        return new LastLook(store, objects, base, base.end().index(), seen, false);
     }
 
     /** How far the replica may trim, once the look is over. */
@@ -50,27 +78,27 @@ final class LastLook {
         return through;
     }
 
-    /** An entry of the volume that it is reading. */
-    long place() {
-        return next;
-    }
-
-    /** Returns whether the look is over. Throws {@link StoreException} if the trim must wait. */
+    /** Returns whether the look is over. Throws {@link StoreException} if the copies must stay. */
     boolean step() {
-        if (next <= through) {
+        if (seen.next <= through) {
             readVolume();
-            if (next > through) {
-                queueTables();
-            }
-        } else if (!tables.isEmpty() && tables.element().step()) {
-            tables.remove();
+            return false;
         }
-        return next > through && tables.isEmpty();
+        Table table = relied(archived.base(), through).stream().filter(each -> !seen.tables.contains(each)).findFirst()
+                .orElse(null);
+        if (table != null) {
+            check = check == null ? new TableCheck(pages, table) : check;
+            if (check.step()) {
+                seen.tables.add(table);
+                check = null;
+            }
+        }
+        return table == null;
     }
 
     private void readVolume() {
         try {
-            next = read(archived.restOfVolume(next)) + 1;
+            seen.next = read(archived.restOfVolume(seen.next)) + 1;
         } catch (StoreException failure) {
             // What has been read may go, and the next trim begins with the failure.
             if (!endHere()) {
@@ -83,7 +111,7 @@ final class LastLook {
     }
 
     private boolean endHere() {
-        long end = Retention.runEndBy(store, objects.shard(), Math.min(through, next - 1));
+        long end = mayEndEarly ? Retention.runEndBy(store, objects.shard(), Math.min(through, seen.next - 1)) : 0;
         through = end == 0 ? through : end;
         return end != 0;
     }
@@ -104,16 +132,8 @@ final class LastLook {
             }
             throw failure;
         }
-        archived.requireSlots(next, pieces.getLast().last());
+        archived.requireSlots(seen.next, pieces.getLast().last());
         return pieces.getLast().last();
-    }
-
-    /** Each table is read once, by the first trim that relies on it. One that is lost later follows from the volumes. */
-    private void queueTables() {
-        StoredBase stored = store.trims().base(objects.shard());
-        List<Table> known = stored == null ? List.of() : relied(stored.base(), stored.trimmed().index());
-        relied(archived.base(), through).stream().filter(table -> !known.contains(table))
-                .forEach(table -> tables.add(new TableCheck(pages, table)));
     }
 
     private static List<Table> relied(Base base, long trimmed) {

@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,6 @@ final class Trimmer {
     private final Publisher publisher;
     private final Rewriter rewriter;
     private final Lanes lanes;
-    private final IntConsumer onTrimmed;
     private final Set<Integer> trimming = new HashSet<>();
     /** The shards whose replicas wait for a base, or for its heads. */
     private final Set<Integer> fetching = new HashSet<>();
@@ -56,13 +54,12 @@ final class Trimmer {
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
 
-    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes, IntConsumer onTrimmed) {
+    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes) {
         this.set = set;
         loop = set.loop;
         this.publisher = publisher;
         this.rewriter = rewriter;
         this.lanes = lanes;
-        this.onTrimmed = onTrimmed;
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
                 .forEach(set.histories.damagedHeads::add);
@@ -91,7 +88,7 @@ final class Trimmer {
         }
         Preparation preparation = new Preparation(shard.id, certificate, through);
         Supplier<@Nullable Base> job = rewriter.watching(shard.id,
-                new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard)), preparation::place);
+                new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard)), preparation.seen::place);
         start(lanes.trims, held != null, shard, job, base -> {
             trimming.remove(shard.id);
             if (base == null) {
@@ -102,7 +99,6 @@ final class Trimmer {
             if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
-                onTrimmed.accept(shard.id);
             }
         });
     }
@@ -162,6 +158,7 @@ final class Trimmer {
         private final int shard;
         private final ArchiveCertificate certificate;
         private final long wanted;
+        private final LastLook.Seen seen = new LastLook.Seen();
         private @Nullable Base base;
         private @Nullable LastLook look;
 
@@ -179,12 +176,8 @@ final class Trimmer {
             ShardObjects objects = set.histories.objects(shard);
             base = objects.base(certificate.statement().base());
             publisher.publish(certificate);
-            look = new LastLook(loop.store, objects, base, wanted);
+            look = LastLook.beforeTrim(loop.store, objects, base, wanted, seen);
             return null;
-        }
-
-        long place() {
-            return look == null ? 0 : look.place();
         }
 
         long through() {

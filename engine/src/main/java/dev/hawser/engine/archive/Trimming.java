@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 
 /** Decides when each of a node's replicas is trimmed, or starts from a base. See {@code docs/internals/archive.md}. */
 final class Trimming {
@@ -33,25 +32,22 @@ final class Trimming {
     private final ShardSet set;
     private final Loop loop;
     private final Trimmer trimmer;
+    private final OfferLooks looks;
     private final BaseOffers offers;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
     /** By shard, the certificate under which there was last nothing more to trim. */
     private final Map<Integer, Long> trimmedUnder = new HashMap<>();
-    /** The shards whose next volume waits for a trim. */
-    private final BitSet heldUp = new BitSet();
-    private final IntConsumer giveTurn;
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
     private int hosted;
 
-    /** @param giveTurn is told of a shard that {@link #mayCut} has held up, when it is worth asking again */
-    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes, IntConsumer giveTurn) {
+    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes) {
         this.set = set;
         loop = set.loop;
-        this.giveTurn = giveTurn;
-        trimmer = new Trimmer(set, publisher, rewriter, lanes, this::resume);
-        offers = new BaseOffers(set, proofs);
+        trimmer = new Trimmer(set, publisher, rewriter, lanes);
+        looks = new OfferLooks(set, rewriter, lanes.offerLooks);
+        offers = new BaseOffers(set, proofs, looks);
         set.host.offerBasesWith(offers::offer);
         set.repairs.tell(this::onDamage);
     }
@@ -86,27 +82,16 @@ final class Trimming {
         return overdue.get(shard);
     }
 
-    /** Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. */
+    /**
+     * Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. The
+     * seconds that this takes are needed too: full followers trim and compact by their own timers.
+     */
     boolean mayCut(HostedShard shard) {
-        boolean may = !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) >= certified(shard);
-        // Appends wait, so it is judged at once. With little room left, the slow pace gives compaction its time.
-        if (!may && !heldUp.get(shard.id) && set.host.hasSpareRoom()) {
-            heldUp.set(shard.id);
-            List<Asked> asked = List.of(new Asked(shard, trimmable(shard)));
-            loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> verdicts.forEach(this::act));
-        }
-        return may;
-    }
-
-    private void resume(int shard) {
-        if (heldUp.get(shard)) {
-            heldUp.clear(shard);
-            giveTurn.accept(shard);
-        }
+        return !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) >= certified(shard);
     }
 
     void eachSecond() {
-        heldUp.clear();
+        looks.eachSecond();
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.
             set.all().stream().filter(shard -> shard.replica.leads())
@@ -148,7 +133,6 @@ final class Trimming {
         overdue.set(asked.shard.id, verdict.overdue());
         if (verdict.trimTo() == 0) {
             trimmedUnder.put(asked.shard.id, asked.certified);
-            resume(asked.shard.id);
         } else if (!asked.shard.isDropped()) {
             trimmer.trim(asked.shard, verdict.trimTo());
         }

@@ -26,7 +26,7 @@ public final class NodeThreads implements AutoCloseable {
     /** They mostly wait: a read of S3 takes 100 to 200 ms. */
     private static final int ARCHIVE_READERS = 16;
     /** More than a node's jobs that can run at once, so that none waits for another's call to the store. */
-    private static final int ARCHIVE_WORKERS = 16;
+    private static final int ARCHIVE_WORKERS = 20;
     private static final int ARCHIVE_READS_EACH = 1024;
 
     private final EventLoopGroup network;

@@ -91,6 +91,55 @@ class FailingStoreTest {
         });
     }
 
+    /** New members would start from the newest base, and the old ones would then delete their logs. */
+    @Test
+    void aMoveDoesNotTakeTheLastCopiesOfADamagedVolume() {
+        play((s, archivist) -> {
+            s.world.localRetentionBytes = 40 << 10;
+            restart(s, members(s));
+            while (members(s).stream().anyMatch(member -> trimmed(member) == 0)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+                s.run(SECOND / 2);
+            }
+            archivist.flushAll();
+            String damaged = damageNextVolume(s, archivist);
+            List<Machine> added = List.of(s.d, s.e, s.nodes.get(5));
+            s.operator.move(0, added.stream().map(machine -> machine.node).toList());
+            s.never(20 * SECOND, "the move ends", () -> members(s).containsAll(added));
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.copyOf(added)));
+            assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
+    @Test
+    void aFullMemberKeepsItsCopyOfADamagedVolume() {
+        play((s, archivist) -> {
+            Machine leader = s.leader(members(s));
+            Machine full = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            long sound = s.committed(leader);
+            String damaged = damageNextVolume(s, archivist);
+            full.disk.setCapacity(full.disk.usedBytes());
+            while (!TrimmingTest.isFull(full)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            archive(s, archivist, 5);
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(full) > sound);
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(full) > sound);
+            full.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    private static String damageNextVolume(Stage s, Archivist archivist) {
+        Set<String> before = Set.copyOf(objects(s).keySet());
+        archive(s, archivist, 3);
+        String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !before.contains(each))
+                .findFirst().orElseThrow();
+        objects(s).get(name)[objects(s).get(name).length / 2] ^= 1;
+        return name;
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {VOLUME, "shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})

@@ -34,6 +34,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.Store;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -524,7 +525,7 @@ class TrimmingTest {
         });
     }
 
-    /** Each volume waits for the trim of the last, but for no timer. Another program takes the room that is given back. */
+    /** K13: each volume waits for three timers. Another program takes the room that is given back. */
     @Test
     void theBacklogOfFullDisksIsArchivedWithoutPauses() {
         play(s -> {
@@ -537,8 +538,8 @@ class TrimmingTest {
             long before = trimmed(leader);
             s.world.archive.heal();
             s.within(30 * SECOND, "it trims", () -> squeeze(members(s)) && trimmed(leader) > before);
-            s.within(5 * SECOND, "all ten volumes are archived",
-                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last);
+            KnownBug.shows("all ten volumes", () -> s.within(5 * SECOND, "all ten volumes are archived",
+                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last));
             members(s).forEach(member -> member.disk.setCapacity(Long.MAX_VALUE));
         });
     }

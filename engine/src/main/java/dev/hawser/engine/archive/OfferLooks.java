@@ -1,0 +1,103 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member that starts from a base does without entries that its leader has not trimmed, and so has not read back. Moves, or disks
+ * that fill in turn, would take every copy of them that way. So the leader first takes a {@link LastLook} for it. On the loop.
+ */
+final class OfferLooks {
+    /** The volumes that are certified this soon after a look have just been read by their signers. */
+    private static final long GOOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A look that nobody has asked about for this long is no longer near the time of an offer. */
+    private static final long KEPT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private static final class Progress {
+        /** Only the running job uses it. */
+        final LastLook.Seen seen = new LastLook.Seen();
+        boolean running;
+        boolean sound;
+        long endedAt;
+        long askedAt;
+    }
+
+    private final ShardSet set;
+    private final Loop loop;
+    private final Rewriter rewriter;
+    private final Lane lane;
+    private final Map<Integer, Progress> byShard = new HashMap<>();
+
+    OfferLooks(ShardSet set, Rewriter rewriter, Lane lane) {
+        this.set = set;
+        loop = set.loop;
+        this.rewriter = rewriter;
+        this.lane = lane;
+    }
+
+    /** Whether all that is certified has lately been read back. It starts a look if not, so ask again. */
+    boolean allowOffer(HostedShard shard) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        if (newest == null || newest.through() <= loop.store.trims().trimmed(shard.id)) {
+            return true;
+        }
+        Progress progress = byShard.computeIfAbsent(shard.id, _ -> {
+            Progress none = new Progress();
+            none.endedAt = loop.now() - RETRY_NANOS;
+            return none;
+        });
+        progress.askedAt = loop.now();
+        long age = loop.now() - progress.endedAt;
+        if (!progress.running && age >= (progress.sound ? GOOD_NANOS / 2 : RETRY_NANOS)) {
+            start(shard, newest, progress);
+        }
+        return progress.sound && age < GOOD_NANOS;
+    }
+
+    private void start(HostedShard shard, ArchiveCertificate newest, Progress progress) {
+        progress.running = true;
+        Look look = new Look(newest, progress.seen);
+        lane.<Boolean>run(shard.id, Urgency.REDUNDANCY,
+                rewriter.<Boolean>watching(shard.id, look, progress.seen::place),
+                () -> !shard.isDropped() && progress.equals(byShard.get(shard.id)), done -> {
+                    progress.running = false;
+                    progress.sound = done != null;
+                    progress.endedAt = loop.now();
+                });
+    }
+
+    private final class Look implements Supplier<@Nullable Boolean> {
+        private final ArchiveStatement newest;
+        private final LastLook.Seen seen;
+        private @Nullable LastLook look;
+
+        Look(ArchiveCertificate newest, LastLook.Seen seen) {
+            this.newest = newest.statement();
+            this.seen = seen;
+        }
+
+        @Override
+        public @Nullable Boolean get() {
+            if (look == null) {
+                ShardObjects objects = set.histories.objects(newest.shard());
+                look = LastLook.beforeOffer(loop.store, objects, objects.base(newest.base()), seen);
+            }
+            return look.step() ? true : null;
+        }
+    }
+
+    void eachSecond() {
+        byShard.values().removeIf(progress -> loop.now() - progress.askedAt >= KEPT_NANOS);
+    }
+}
