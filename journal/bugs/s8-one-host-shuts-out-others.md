@@ -12,6 +12,7 @@
 would have let thousands of its handshakes run at once, and evict each other.
 
 **Wrong guess.** A burst of 16 for a host that calls seldom was too few: the script's load balancer checks 20 times at once, and lost two. It is 64.
+A model tester of this fix found the same with a pool of connections (`flood-shuts-out-a-newcomers-pool`): its later turns stayed behind the flood after its first had succeeded. They now move to the host's own allowance.
 
 **Replaced tests.** Two tests asserted that one stranger's failures refuse another. They now assert that they refuse that stranger, at the same rate.
 

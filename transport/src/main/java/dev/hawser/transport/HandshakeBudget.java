@@ -126,9 +126,13 @@ public final class HandshakeBudget {
         return wait;
     }
 
-    /** What is left of the wait that {@link #reserve} gave. */
+    /** What is left of the wait that {@link #reserve} gave. Once its host is known, it waits only for that host. */
     public synchronized long waitNanos(Waiter waiter, long now) {
         Turn turn = Objects.requireNonNull(reserved.get(waiter));
+        if (!known.getOrDefault(waiter.source(), turn.allowance).equals(turn.allowance)) {
+            left(waiter);
+            return reserve(waiter, now, Long.MAX_VALUE);
+        }
         return Math.max(0, turn.at - turn.allowance.refundedNanos - now);
     }
 

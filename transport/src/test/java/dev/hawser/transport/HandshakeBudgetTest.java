@@ -34,6 +34,22 @@ class HandshakeBudgetTest {
     }
 
     @Test
+    void aNewcomersPoolLeavesAFloodsQueueAtItsFirstSuccess() {
+        IntStream.range(0, 1000).forEach(i -> fail(1, 0));
+        List<Caller> pool = IntStream.range(0, 200).mapToObj(i -> new Caller(2)).toList();
+        pool.forEach(caller -> budget.reserve(caller, 0, TimeUnit.SECONDS.toNanos(4)));
+        assertTrue(budget.waitNanos(pool.get(199), 0) > 0);
+        budget.start(pool.get(0));
+        budget.succeeded(pool.get(0));
+        assertEquals(0, budget.waitNanos(pool.get(199), 0));
+    }
+
+    @Test
+    void strangersTogetherHaveABoundHoweverManyTheyAre() {
+        assertEquals(HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1 + i % 250, 0)).count());
+    }
+
+    @Test
     void aKnownHostsBurstGetsItsTurnsAsThoseBeforeSucceed() {
         assertTrue(succeed(1));
         List<Caller> burst = IntStream.range(0, 2000).mapToObj(i -> new Caller(1)).toList();
