@@ -7,6 +7,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -66,11 +68,16 @@ final class ReadYourWrites extends Check {
         require(page.head() <= stream.size(), () -> call + " sees uncommitted version " + page.head());
 
         List<StoredEvent> seen = stream.subList(0, (int) page.head());
-        List<StoredEvent> expected = (read.backward() ? seen.reversed() : seen).stream()
+        List<StoredEvent> wanted = (read.backward() ? seen.reversed() : seen).stream()
                 .filter(event -> read.from() == 0
                         || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))
-                .limit(isFull(page) ? Math.min(read.limit(), page.events().size()) : read.limit()).toList();
+                .toList();
+        List<StoredEvent> expected = wanted.stream().limit(isFull(page) || mayHaveYielded(shard, page)
+                ? Math.min(read.limit(), page.events().size())
+                : read.limit()).toList();
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
+        require(page.next() == (expected.size() < wanted.size() ? wanted.get(expected.size()).version() : 0),
+                () -> call + " goes on at " + page.next() + ", after " + expected);
 
         History.Fact next = entryOf(page.token(), read.tenant());
         require(seen.isEmpty() || (next != null && next.entry.index() >= seen.getLast().index()),
@@ -81,6 +88,20 @@ final class ReadYourWrites extends Check {
     private static boolean isFull(Reply.Page page) {
         return page.events().stream().mapToLong(stored -> 256 + stored.event().size())
                 .sum() >= Limits.PAGE_BYTES;
+    }
+
+    /** So may one that has read an event from a slow archive. */
+    private boolean mayHaveYielded(int shard, Reply.Page page) {
+        return world.archive.count(Fault.SLOW) > 0 && page.events().stream()
+                .anyMatch(event -> event.index() <= archivedThrough(shard));
+    }
+
+    private long archivedThrough(int shard) {
+        return history.log(shard).stream().map(fact -> fact.entry.body())
+                .mapToLong(body -> body instanceof ControlEntry control && control.archived() != null
+                        ? control.archived().through()
+                        : 0)
+                .max().orElse(0);
     }
 
     /** A listing has each stream in its range that was committed before the call, and invents none. */
