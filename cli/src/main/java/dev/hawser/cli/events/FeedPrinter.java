@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a feed for {@code read}: what is there now, or all that follows too. */
@@ -108,8 +108,8 @@ final class FeedPrinter {
         }
     }
 
-    /** Prints a worker's share, a line for each event, until {@code finished} says so. A busy one asks once a beat. */
-    void work(Worker worker, Duration wait, BooleanSupplier finished) {
+    /** Prints a worker's share, a line for each event, until {@code finished} says so. That is told whether the worker is idle, and asked once a beat if not. */
+    void work(Worker worker, Duration wait, Predicate<Boolean> finished) {
         saving(() -> {
             long askedAt = System.nanoTime();
             while (left > 0) {
@@ -121,7 +121,7 @@ final class FeedPrinter {
                 Reply.Failure trouble = worker.trouble();
                 note(trouble == null ? null : trouble.message());
                 if (left > 0 && (events.isEmpty() || System.nanoTime() - askedAt > BEAT.toNanos())) {
-                    if (finished.getAsBoolean()) {
+                    if (finished.test(events.isEmpty())) {
                         break;
                     }
                     askedAt = System.nanoTime();

@@ -99,12 +99,10 @@ public final class Positions {
      */
     @Nullable
     Held lastWith(String name, long worker, long seenAt, long goneAt) {
-        Held last = seenAt == 0 || seenAt >= goneAt ? null : Feeds.await(read(name, seenAt));
-        if (last == null || !last.roster.has(worker)) {
-            return null;
-        }
-        for (long in = seenAt, out = goneAt; out - in > 1;) {
-            long middle = (in + out) / 2;
+        Held last = null;
+        // From the newest in growing steps, since older versions may be only in the archive.
+        for (long in = seenAt - 1, out = goneAt; seenAt > 0 && out - in > 1;) {
+            long middle = Math.max((in + out) / 2, 2 * out - goneAt - 1);
             Held held = Feeds.await(read(name, middle));
             if (held.roster.has(worker)) {
                 last = held;
