@@ -80,14 +80,13 @@ final class EventStream implements Response.Chunks {
         return Stream.of(text(": reconnect: "), refusal.body(), text("\n\n")).flatMap(List::stream).toList();
     }
 
-    /**
-     * @param end where a feed that began at its end began, so that a reader who reconnects at once misses nothing. Some
-     *     readers drop the id of a message that has no data line. Its name keeps it from those that listen for events.
-     */
-    Response response(@Nullable String end) {
-        return new Response(200, TYPE,
-                text(": following\n" + (end == null ? "" : "event: start\nid: " + end + "\ndata:\n") + "\n"),
-                Map.of("x-accel-buffering", "no"), this);
+    /** @param end where a feed that began at its end began, so that a reader who reconnects at once misses nothing */
+    Response response(HttpHeaders request, @Nullable String end) {
+        // npm's EventSource drops the id of a message with no data, while other readers take any data for an event. It is
+        // known by the header that fetch adds for it, and the message's name keeps that from its listeners.
+        boolean needsData = request.containsValue(HttpHeaderNames.PRAGMA, HttpHeaderValues.NO_CACHE, true);
+        String first = end == null ? "" : "id: " + end + "\n" + (needsData ? "event: start\ndata:\n" : "");
+        return new Response(200, TYPE, text(": following\n" + first + "\n"), Map.of("x-accel-buffering", "no"), this);
     }
 
     @Override

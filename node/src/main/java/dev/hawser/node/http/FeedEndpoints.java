@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +32,41 @@ final class FeedEndpoints {
         return new Endpoints.Endpoint() {
             @Override
             public CompletableFuture<Response> serve(HttpCall call) {
-                return read(call, scope.apply(call));
+                FeedScope feed = scope.apply(call);
+                return EventStream.isAskedFor(call.headers()) && hasNoPlaceYet(call.target(), call.headers())
+                        ? openAtEnd(call, feed)
+                        : read(call, feed);
             }
 
             @Override
             public Response refuse(Target target, HttpHeaders request, Problem problem) {
-                // A 200 would tell it that it follows from now, and it would come back for a later end.
-                boolean hasNoPlaceYet = startsAtEnd(target) && place(target, request) == null;
-                return EventStream.isAskedFor(request) && !hasNoPlaceYet
+                return EventStream.isAskedFor(request) && !hasNoPlaceYet(target, request)
                         ? EventStream.refuse(request, problem)
                         : problem.response();
             }
         };
+    }
+
+    /** A 200 would tell such a reader that it follows from now, and it would come back for a later end. */
+    private static boolean hasNoPlaceYet(Target target, HttpHeaders request) {
+        return startsAtEnd(target) && place(target, request) == null;
+    }
+
+    /** A reader that would give up on any other status gets no answer until the end is known, or its connection is closed. */
+    private CompletableFuture<Response> openAtEnd(HttpCall call, FeedScope scope) {
+        return CompletableFuture.completedFuture(scope).thenCompose(feed -> read(call, feed))
+                .exceptionallyCompose(error -> {
+                    Problem problem = Problem.from(error, false);
+                    if (!call.isAwaited().getAsBoolean()
+                            || EventStream.refuse(call.headers(), problem).status() != 200) {
+                        throw problem;
+                    }
+                    call.reservation().resize(Resource.STREAMS, 0);
+                    return CompletableFuture
+                            .supplyAsync(() -> scope,
+                                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, call.loop()))
+                            .thenCompose(feed -> openAtEnd(call, feed));
+                });
     }
 
     private CompletableFuture<Response> read(HttpCall call, FeedScope whole) {
@@ -66,7 +90,7 @@ final class FeedEndpoints {
         return from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
                 follower -> new EventStream(follower, lease, scope, () -> backend.send(keyCheck), limits.heartbeat(),
                         bulk)
-                        .response(known == null ? start : null)));
+                        .response(call.headers(), known == null ? start : null)));
     }
 
     /** Reads from the cursor, or from the cut if a restore lost its place and the caller accepts that. */

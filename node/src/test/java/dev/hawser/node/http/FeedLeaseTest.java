@@ -4,10 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Follower;
+import dev.hawser.node.Await;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
@@ -16,6 +23,7 @@ import dev.hawser.pools.Resource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class FeedLeaseTest {
@@ -24,6 +32,7 @@ class FeedLeaseTest {
     /** A tenant's share holds two pages of 1 MiB, at three copies each. */
     private final Pools pools = new Pools(_ -> 10L * MIB);
     private final List<Reservation> reservations = new ArrayList<>();
+    private volatile int eventBytes;
 
     @Test
     void aStalledReaderHoldsItsShareUntilItReadsOrLeaves() {
@@ -54,6 +63,15 @@ class FeedLeaseTest {
     }
 
     @Test
+    void whatAFollowerFetchesAheadIsHeld() {
+        eventBytes = MIB;
+        try (Follower _ = new Feeds(lease(), "key", "c", ForkJoinPool.commonPool()).follow(FeedScope.ofTenant("t"),
+                null)) {
+            Await.until("its page is charged", () -> pools.get(Resource.BYTES).used() > (long) HttpLimits.COPIES * MIB);
+        }
+    }
+
+    @Test
     void pagesAreShortWhileMemoryIsShort() {
         List<Integer> limits = new ArrayList<>();
         FeedLease lease = new FeedLease(request -> {
@@ -68,8 +86,11 @@ class FeedLeaseTest {
         assertEquals(List.of(500, 8), limits);
     }
 
+    /** Over one shard, which holds one event. */
     private FeedLease lease() {
-        return new FeedLease(_ -> new CompletableFuture<>(), reserve());
+        return new FeedLease(request -> CompletableFuture.completedFuture(request instanceof Request.Feed
+                ? new Reply.FeedPage(events(eventBytes), 1, false)
+                : new Reply.Located(new ShardRange(0, 1, 1))), reserve());
     }
 
     private Reservation reserve() {
@@ -77,8 +98,15 @@ class FeedLeaseTest {
         return reservations.getLast();
     }
 
-    private static boolean fetch(FeedLease lease, int bytes) {
-        return lease.hold(events(bytes)) == null;
+    private boolean fetch(FeedLease lease, int bytes) {
+        eventBytes = bytes;
+        try {
+            return new Feeds(lease, "key", "c", ForkJoinPool.commonPool()).page(FeedScope.ofTenant("t"), null, 1)
+                    .events().size() == 1;
+        } catch (HawserException refusal) {
+            assertEquals(ErrorCode.OVERLOADED, refusal.code());
+            return false;
+        }
     }
 
     private static List<StoredEvent> events(int bytes) {

@@ -16,6 +16,7 @@ import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.node.Await;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
+import dev.hawser.pools.Resource;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ class LongCallsTest implements Backend {
     private final List<Event> saves = new ArrayList<>();
     private volatile int events;
     private final AtomicInteger feedRequests = new AtomicInteger();
+    /** So many requests for the feed are still to fail. */
+    private final AtomicInteger outages = new AtomicInteger();
     private volatile boolean revoked;
     private volatile boolean revokedByASave;
 
@@ -70,6 +73,17 @@ class LongCallsTest implements Backend {
         assertEquals(200, status.applyAsInt("start=end", "c"));
         assertEquals(200, status.applyAsInt("start=end&cursor=c", ""));
         assertEquals(200, status.applyAsInt("start=beginning", ""));
+    }
+
+    @Test
+    void aStreamFromTheEndOpensOnlyOnceItsShardAnswers() {
+        outages.set(1);
+        Response opened = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofTenant("t"))
+                .serve(call("/v1/tenants/t/feed?start=end", "", new AtomicBoolean(true))).join();
+        opened.rest().close();
+        assertTrue(text(opened.body()).contains("\nid: ") && outages.get() < 0);
+        assertEquals(1, pools.get(Resource.STREAMS).used());
     }
 
     @Test
@@ -130,6 +144,7 @@ class LongCallsTest implements Backend {
                             ? List.of()
                             : List.of(new StoredEvent("t", "p", saves.size(), 0, 0, saves.getLast())),
                     0, saves.size(), "", 1);
+            case Request.Feed _ when outages.getAndDecrement() > 0 -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "down");
             case Request.Feed feed -> page(feed);
             default -> new Reply.Located(new ShardRange(0, 1, 1));
         };

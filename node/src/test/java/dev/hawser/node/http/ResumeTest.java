@@ -120,11 +120,18 @@ class ResumeTest {
         String key = cluster.tenant("latest", 1);
         append("latest", 3);
         String feed = "/v1/tenants/latest/feed?start=end";
-        try (Stream<String> lines = cluster.http.sendAsync(
-                cluster.request(1, key, feed).header("Accept", "text/event-stream").build(),
-                HttpResponse.BodyHandlers.ofLines()).join().body()) {
-            assertEquals(List.of(": following", "event: start", "id: " + cursor(key, feed), "data:", ""),
-                    lines.limit(5).toList());
+        String id = "id: " + cursor(key, feed);
+        assertEquals(List.of(": following", id, ""),
+                firstLines(cluster.request(1, key, feed).header("Cache-Control", "no-cache"), 3));
+        assertEquals(List.of(": following", id, "event: start", "data:", ""),
+                firstLines(cluster.request(1, key, feed).header("Pragma", "no-cache"), 5));
+    }
+
+    private static List<String> firstLines(HttpRequest.Builder request, int count) {
+        try (Stream<String> lines = cluster.http
+                .sendAsync(request.header("Accept", "text/event-stream").build(), HttpResponse.BodyHandlers.ofLines())
+                .join().body()) {
+            return lines.limit(count).toList();
         }
     }
 
