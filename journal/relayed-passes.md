@@ -23,8 +23,8 @@ call that a node makes for a caller fails in its first test, and leaks nothing. 
 The asking node pays for an attestation, where the tenant did: the tenant's name is now only that node's word. Tenants' shares still hold at the asking node.
 
 **The upgrade.** A member that runs `48d06e0` attests only to a pass, and no pass can be weakened without the key. Refusing would stop receipts
-in the middle of an upgrade. So at level 1 a node first asks without one, and shows it only if that gives no majority, and only to
-members that refused. At level 2 it never does, whatever they say. `keys rotate --all` then ends every pass that was ever relayed.
+in the middle of an upgrade. So at level 1 a node at first showed it if no majority attested without. That was
+[a leak too](bugs/k1-pass-shown-at-level-1.md), and the proof is now refused. `keys rotate --all` then ends every pass that was ever relayed.
 
 ## What else leaves a node
 

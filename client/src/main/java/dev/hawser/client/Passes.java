@@ -12,8 +12,6 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
  * long, which a service with thousands of keys would feel.
  */
 public final class Passes {
-    private static final String RELAYED = "relayed ";
-
     private record Wanted(String key, int node, long rank) {}
 
     private final Memo<Wanted, String> made = Memo.sizedByHeap();
@@ -26,14 +24,6 @@ public final class Passes {
         return Key.signing(secret, publicKey);
     }
 
-    /**
-     * Marks a pass to be shown to nodes that it is not for, each of which can then use it at the one that it is for. Only
-     * a cluster that may still have nodes of the first level needs this. A key is given back as it is.
-     */
-    public static String relayed(String keyOrPass) {
-        return Pass.isOne(keyOrPass) ? RELAYED + keyOrPass : keyOrPass;
-    }
-
     /** What to show a node in place of the key, which is never sent. Nor is a pass that is for another node. */
     public String toShow(String key, Identity node) {
         if (key.isEmpty()) {
@@ -41,9 +31,6 @@ public final class Passes {
         }
         if (Pass.isOne(key)) {
             return key.startsWith(Pass.addressee(node.node(), node.rank())) ? key : "misaddressed";
-        }
-        if (key.startsWith(RELAYED)) {
-            return key.substring(RELAYED.length());
         }
         Wanted wanted = new Wanted(key, node.node(), node.rank());
         String pass = made.get(wanted);

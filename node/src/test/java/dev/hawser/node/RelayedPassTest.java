@@ -125,22 +125,32 @@ class RelayedPassTest {
     @Test
     void membersGetNoPassByPosingAsOlderAtTheSecondLevel() throws IOException {
         startAtSecondLevel(3);
-        List<Tap> liars = List.of(new Tap(2, true), new Tap(3, true));
-        Await.until("both are asked", () -> {
-            assertThrows(HawserException.class,
-                    () -> cluster.admin().withTimeout(Duration.ofSeconds(1)).atNode(1).receipt("acme", "s", 1));
-            return liars.stream().allMatch(liar -> liar.seen.stream().anyMatch(RelayedPassTest::isAttest));
-        });
-        liars.forEach(liar -> assertEquals(List.of(), liar.passesFor(1)));
+        assertAnOlderMajorityGetsNoPass();
     }
 
     @Test
-    void anOlderMajorityStillAttestsDuringAnUpgrade() throws IOException {
+    void anOlderMajorityGetsNoPassDuringAnUpgradeEither() throws IOException {
         fill(TestCluster.startAtFirstLevel(folder, 3, 1));
-        Tap older = new Tap(2, true);
-        new Tap(3, true).awaitAttest();
+        assertAnOlderMajorityGetsNoPass();
         assertEquals(Build.FIRST_LEVEL, cluster.node(1).engine().directory().level());
-        assertTrue(older.seen.stream().anyMatch(RelayedPassTest::isAttest));
+    }
+
+    @Test
+    void anUpgradedMajorityAttestsAtTheFirstLevel() throws IOException {
+        fill(TestCluster.startAtFirstLevel(folder, 3, 1));
+        Tap older = new Tap(3, true);
+        older.awaitAttest();
+        assertEquals(List.of(), older.passesFor(1));
+    }
+
+    private void assertAnOlderMajorityGetsNoPass() throws IOException {
+        List<Tap> older = List.of(new Tap(2, true), new Tap(3, true));
+        Await.until("both are asked", () -> {
+            assertThrows(HawserException.class,
+                    () -> cluster.admin().withTimeout(Duration.ofSeconds(1)).atNode(1).receipt("acme", "s", 1));
+            return older.stream().allMatch(member -> member.seen.stream().anyMatch(RelayedPassTest::isAttest));
+        });
+        older.forEach(member -> assertEquals(List.of(), member.passesFor(1)));
     }
 
     @Test

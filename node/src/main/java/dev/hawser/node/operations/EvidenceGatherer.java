@@ -2,8 +2,6 @@ package dev.hawser.node.operations;
 
 import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.client.HawserException;
-import dev.hawser.client.Passes;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
@@ -20,17 +18,9 @@ import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 
 /** Collects a tenant's {@link TrustEvidence}: the directory members' seals, and the proof of who those members are. */
 final class EvidenceGatherer {
-    /** Asks one member of the directory for its seal. */
-    private interface Ask extends IntFunction<CompletableFuture<Seal>> {
-    }
-
     private final Directory directory;
     private final Proofs proofs;
 
@@ -73,49 +63,23 @@ final class EvidenceGatherer {
         }
     }
 
+    /** It asks in this node's own name. A member that saw the caller's pass could use it here. */
     private List<Seal> seals(ProofCalls caller, List<Integer> voters, List<CheckpointBody> bodies, Hash statement) {
-        Ask asNode = ask(caller, "", bodies, statement);
-        List<Seal> seals = directory.level() >= Build.SECOND_LEVEL
-                ? fromAll(voters, asNode)
-                : amongOlderMembers(voters, asNode,
-                        ask(caller, Passes.relayed(caller.client().key()), bodies, statement));
+        ProofCalls asNode = new ProofCalls(caller.client().withKey("").withTimeout(Duration.ofSeconds(3)),
+                caller.tenant());
+        List<Seal> seals = List
+                .copyOf(ProofCalls.fromAll(voters, voter -> asNode.attest(voter, bodies).thenApply(seal -> {
+                    ProofException.require(
+                            seal.node() == voter && proofs.verifies(seal, statement) && !proofs.isRetired(seal),
+                            "its seal does not hold");
+                    return seal;
+                })).join().given().values());
         if (seals.size() < Shards.majority(voters.size())) {
             throw ProofOperations.refusal(ErrorCode.UNAVAILABLE,
-                    "only " + seals.size() + " of the directory's members " + voters + " answered");
+                    "only " + seals.size() + " of the directory's members " + voters + " answered"
+                            + (directory.level() < Build.SECOND_LEVEL ? "; a majority must run this release" : ""));
         }
         return seals;
-    }
-
-    private Ask ask(ProofCalls caller, String key, List<CheckpointBody> bodies, Hash statement) {
-        ProofCalls brief = new ProofCalls(caller.client().withKey(key).withTimeout(Duration.ofSeconds(3)),
-                caller.tenant());
-        return voter -> brief.attest(voter, bodies).thenApply(seal -> {
-            ProofException.require(seal.node() == voter && proofs.verifies(seal, statement) && !proofs.isRetired(seal),
-                    "its seal does not hold");
-            return seal;
-        });
-    }
-
-    /**
-     * A member of the first level's release attests only to a caller's pass, and could use that pass at this node. So it is
-     * shown one only if no majority has attested without.
-     */
-    private static List<Seal> amongOlderMembers(List<Integer> voters, Ask asNode, Ask withPass) {
-        List<Optional<Seal>> first = fromAll(voters, voter -> ifOlder(asNode.apply(voter).thenApply(Optional::of),
-                () -> CompletableFuture.completedFuture(Optional.empty())));
-        List<Seal> seals = first.stream().flatMap(Optional::stream).toList();
-        return seals.size() >= Shards.majority(voters.size())
-                ? seals
-                : fromAll(voters, voter -> ifOlder(asNode.apply(voter), () -> withPass.apply(voter)));
-    }
-
-    private static <T> CompletableFuture<T> ifOlder(CompletableFuture<T> asked, Supplier<CompletableFuture<T>> then) {
-        return asked.exceptionallyCompose(failure -> failure.getCause() instanceof HawserException refusal
-                && refusal.code() == ErrorCode.UNAUTHENTICATED ? then.get() : CompletableFuture.failedFuture(failure));
-    }
-
-    private static <T> List<T> fromAll(List<Integer> voters, IntFunction<CompletableFuture<T>> ask) {
-        return List.copyOf(ProofCalls.fromAll(voters, ask).join().given().values());
     }
 
     private List<MembershipProof> membershipProofs(int generation) {
