@@ -9,6 +9,7 @@ import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.Topology;
@@ -119,7 +120,8 @@ final class KeyRotation {
         Topology topology = directory.topology();
         if (topology != seen) {
             seen = topology;
-            learn(KnownTrust.Facts.of(topology));
+            KnownTrust.Facts facts = KnownTrust.Facts.of(topology);
+            learn(directory.level() >= Build.THIRD_LEVEL ? facts.withDirectoryMembers(topology) : facts);
         }
         copyIsOutdated = trust.isAheadOf(directory, node);
         if (trust.pin(directory.pinned()) || newlyIssued() != null) {

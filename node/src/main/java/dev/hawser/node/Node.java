@@ -115,6 +115,8 @@ public final class Node implements NodeContext, AutoCloseable {
             buffers = new ConnectionBuffers(Pools.forNode(config.memoryBytes(), OpenFiles.ofProcess().connections()),
                     parts.refusals());
             Store store = openStore(parts);
+            // The store's lock shows that no other process runs this bundle.
+            keys.deleteLeftovers();
             Directory directory = startDirectory(parts, genesis, build, store);
             wiring = new Wiring(parts, directory, store);
             onClose(wiring.archive);

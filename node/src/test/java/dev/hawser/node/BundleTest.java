@@ -1,6 +1,5 @@
 package dev.hawser.node;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -122,7 +121,6 @@ class BundleTest {
     void nextKeysLastUntilAdoptedAndThenTheOldOnesAreGone() throws Exception {
         Authority authority = cluster.authority();
         PublicKeys next = keyRing().next();
-        assertArrayEquals(next.encode(), keyRing().next().encode());
         PublicKeys stranger = SecretKeys.generate().publicKeys();
         assertThrows(PeerRefusedException.class, () -> keyRing().adopt(authority.issue(id, 1, 2, stranger, List.of())));
         assertThrows(PeerRefusedException.class, () -> keyRing().adopt(authority.issue(id, 2, 2, next, List.of())));
@@ -146,6 +144,17 @@ class BundleTest {
         KnownTrust restarted = new KnownTrust(bundle.keys(), id);
         assertFalse(restarted.learn(KnownTrust.Facts.of(cluster.genesis().topology())));
         assertEquals(KeyRank.NONE_VALID, restarted.keyFloor(2));
+    }
+
+    @Test
+    void noKeyIsOfferedTwiceAndTheFirstOfTwoOffersCanStillBeIssued() throws Exception {
+        PublicKeys beforeRestart = keyRing().next();
+        KeyRing ring = keyRing();
+        PublicKeys first = ring.next();
+        PublicKeys second = ring.next();
+        assertEquals(3, Stream.of(beforeRestart, first, second).map(PublicKeys::signing).distinct().count());
+        assertTrue(ring.adopt(cluster.authority().issue(id, 1, 2, first, List.of())));
+        assertTrue(keyRing().adopt(cluster.authority().issue(id, 1, 3, second, List.of())));
     }
 
     private KeyRing keyRing() throws IOException {

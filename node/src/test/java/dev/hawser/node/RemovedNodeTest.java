@@ -1,6 +1,7 @@
 package dev.hawser.node;
 
 import static dev.hawser.node.Await.until;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -103,6 +104,7 @@ class RemovedNodeTest {
             open.connection.send(1, request);
             until("a member's request is answered", () -> open.replies.containsKey(1L));
 
+            halfWriteKey(cluster, 7);
             cluster.order(Change.RemoveNode.byForce(7));
             open.closed.get(60, TimeUnit.SECONDS);
             assertLeaves(cluster, 7);
@@ -124,6 +126,34 @@ class RemovedNodeTest {
             assertOnlyATrueProofIsBelieved(cluster, founding);
             cluster.startNode(6);
             assertLeaves(cluster, 6);
+        }
+    }
+
+    /** What a crash between the write and the rename leaves. */
+    private static Path halfWriteKey(TestCluster cluster, int node) throws IOException {
+        Path keys = cluster.config(node).bundle().keys();
+        return Files.copy(keys.resolve("current.key"), keys.resolve(".writing-1"));
+    }
+
+    @Test
+    void aRemovedNodeLeavesThoughItsDataFolderWasEmptiedAndTheDirectoryHadMoved() throws Exception {
+        try (TestCluster cluster = TestCluster.start(folder, 6, 1)) {
+            int gone = cluster.node(1).engine().directory().topology().placement(Shards.DIRECTORY).current().getLast();
+            int emptied = gone == 4 ? 3 : 4;
+            cluster.order(Change.RemoveNode.byForce(gone));
+            assertLeaves(cluster, gone);
+            until("its bundle knows of the move", () -> assertDoesNotThrow(() -> trustOf(cluster, emptied)).facts()
+                    .directoryGeneration() > 0);
+            cluster.awaitWritable();
+            cluster.stopNode(emptied);
+            Files.move(cluster.config(emptied).data(), folder.resolve("lost-data"));
+            Files.deleteIfExists(cluster.config(emptied).bundle().directoryBase());
+            cluster.order(Change.RemoveNode.byForce(emptied));
+            until("all know", () -> cluster.nodes().stream()
+                    .allMatch(node -> node.engine().directory().keyFloor(emptied) == KeyRank.NONE_VALID));
+
+            cluster.startNode(emptied);
+            assertLeaves(cluster, emptied);
         }
     }
 
@@ -161,7 +191,7 @@ class RemovedNodeTest {
             assertEquals(KeyRank.NONE_VALID, FloorInquiry.provenFloor(empty, moved, 3, forged));
             List.of(1, 2, 3).forEach(cluster::stopNode);
 
-            moved.learn(new KnownTrust.Facts(List.of(), 0, Map.of(), 1));
+            moved.learn(new KnownTrust.Facts(List.of(), 0, Map.of(), 1, Map.of()));
             KnownTrust rotated = trustOf(cluster, 3);
             rotated.learn(new KnownTrust.Facts(List.of(), 0, Map.of(1, KeyRank.of(0, 2), 2, KeyRank.of(0, 2))));
             for (KnownTrust trust : List.of(rotated, moved)) {
@@ -197,7 +227,9 @@ class RemovedNodeTest {
             cluster.order(new Change.RetireKeys(3, KeyRank.of(0, 2)));
             until("all know", () -> cluster.nodes().stream()
                     .allMatch(node -> node.engine().directory().keyFloor(3) == KeyRank.of(0, 2)));
+            Path leftover = halfWriteKey(cluster, 3);
             Node node = cluster.startNode(3);
+            assertFalse(Files.exists(leftover));
             until("it learns", node::isKeyRetired);
 
             CompletableFuture<Reply> reply = new CompletableFuture<>();

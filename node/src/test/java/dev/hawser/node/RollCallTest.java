@@ -100,13 +100,13 @@ class RollCallTest {
 
     @Test
     void onlyASealInForceOnThisQuestionCounts() {
-        RollCall call = callFor(AdminClient.NEXT_KEYS);
+        RollCall call = callFor(AdminClient.STATUS);
         Reply reply = new Reply.Result(new byte[]{1});
         Signer second = cluster.node(2).engine().signer();
         RollCall.Answer honest = call.answer(second, reply);
         assertEquals(Set.of(2), call.genuine(List.of(honest), id, topology()).keySet());
 
-        RollCall.Answer replayed = callFor(AdminClient.NEXT_KEYS).answer(second, reply);
+        RollCall.Answer replayed = callFor(AdminClient.STATUS).answer(second, reply);
         RollCall.Answer edited = new RollCall.Answer(call.answer(second, new Reply.Result(new byte[]{2})).reply(),
                 honest.seal());
         RollCall.Answer forged = call.answer(new Signer(id, second.keyCertificate(), SigningKey.generate(RANDOM)),

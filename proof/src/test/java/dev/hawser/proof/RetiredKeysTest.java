@@ -1,6 +1,7 @@
 package dev.hawser.proof;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.api.Event;
@@ -14,6 +15,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.testkit.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,6 +159,20 @@ class RetiredKeysTest {
                 verifiers.assertRefused("by fewer nodes than shards have needed", root, receipt(alone));
             }
         }
+    }
+
+    /** K7 in the journal: these are the bytes that they could have signed before the move. */
+    @Test
+    void formerMembersCannotSignForAShardThatHasMoved() throws Exception {
+        Topology founded = world.genesis.topology();
+        List<Placement> placements = new ArrayList<>(founded.placements());
+        placements.set(Shards.ordinal(entry.shard()), new Placement(
+                founded.placement(entry.shard()).withGeneration(List.of(11, 12, 13, 14, 15), 1).generations(), 1));
+        Retirements moved = new Topology(founded.replicas(), founded.setsPerNode(), founded.nodes(),
+                founded.authorities(), 0, placements).retirements(100);
+        List<String> verdicts = verifiers.judge(moved, List.of(receipt(members)));
+        KnownBug.shows("the former members are believed",
+                () -> assertNotEquals(List.of(Verifiers.HOLDS), verdicts, "the former members are believed"));
     }
 
     @Test

@@ -20,7 +20,8 @@ final class TrustFiles {
     /** {@code nodesToRotate} is {@link Revocations#indistinct}. */
     record Written(long version, List<Integer> nodesToRotate) {}
 
-    static final String HAND_OUT = "Give HTTPS callers and auditors the files from `hawser trust export`.";
+    static final String HAND_OUT = "Give HTTPS callers and auditors the files from `hawser trust export`."
+            + " An HTTPS certificate of your own is not retired: revoke that at its issuer.";
 
     private TrustFiles() {}
 

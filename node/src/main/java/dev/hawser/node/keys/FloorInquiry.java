@@ -1,10 +1,10 @@
 package dev.hawser.node.keys;
 
 import dev.hawser.api.Reply;
+import dev.hawser.api.Retirements;
 import dev.hawser.client.ProvenRetirements;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
-import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.transport.NodeConnection;
@@ -91,15 +91,14 @@ public final class FloorInquiry implements AutoCloseable, NodeConnection.Listene
         }
     }
 
-    /** The node's floor by a proof that follows from its own copy of the directory, or 0 if the proof does not hold, or the copy is too old to tell. */
+    /** The node's floor by a proof that follows from its own copy of the directory and its bundle, or 0 if the proof does not hold. */
     public static long provenFloor(Directory directory, KnownTrust trust, int node, Reply.RoutesProof proof) {
-        if (trust.isAheadOf(directory, node)) {
-            return 0;
-        }
-        Topology topology = directory.topology();
+        Retirements known = trust.beyond(directory.topology().retirements(directory.version()));
         try {
-            return ProvenRetirements.advance(directory.cluster(), directory.genesis().encode(),
-                    topology.retirements(directory.version()), RoutesProof.decode(proof.proof())).keyFloor(node);
+            return ProvenRetirements
+                    .advance(directory.cluster(), directory.genesis().encode(), known,
+                            RoutesProof.decode(proof.proof()))
+                    .keyFloor(node);
         } catch (ProofException | MalformedException unproven) {
             return 0;
         }

@@ -18,18 +18,24 @@ import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's private keys, in its bundle: the ones in use, and the next ones if it has been asked for them. */
 public final class KeyRing {
     private static final String CURRENT = "current.key";
     private static final String NEXT = "next.key";
+    private static final int MOST_OFFERS_KEPT = 16;
 
     private final Path folder;
     private final Hash cluster;
     private final int node;
     private final KnownTrust trust;
+    /** Newest first. A rotation that overlaps with a later one may yet issue them. */
+    private final Deque<SecretKeys> offeredBefore = new ArrayDeque<>();
     private SecretKeys secrets;
     private boolean erased;
     private volatile NodeKeys current;
@@ -73,13 +79,20 @@ public final class KeyRing {
         return current;
     }
 
-    /** The keys that this node will use next. They are on disk before this returns, and stay the same until issued. */
+    /**
+     * New keys for this node to use next, which are on disk before this returns. None is offered twice: whoever asks may
+     * know that the folder has been copied since.
+     */
     public synchronized PublicKeys next() throws IOException {
         requireNotErased();
-        SecretKeys next = storedNext();
-        if (next == null) {
-            next = SecretKeys.generate();
-            PrivateFiles.replace(folder.resolve(NEXT), text(next));
+        SecretKeys before = storedNext();
+        SecretKeys next = SecretKeys.generate();
+        PrivateFiles.replace(folder.resolve(NEXT), text(next));
+        if (before != null) {
+            offeredBefore.addFirst(before);
+        }
+        if (offeredBefore.size() > MOST_OFFERS_KEPT) {
+            offeredBefore.removeLast();
         }
         return next.publicKeys();
     }
@@ -98,10 +111,11 @@ public final class KeyRing {
         if (issued.rank() <= current.rank()) {
             return false;
         }
-        // Two rotations that overlap issue the same keys under two ranks.
-        boolean reissued = secrets.match(issued);
-        SecretKeys adopted = reissued ? secrets : storedNext();
-        if (adopted == null || !adopted.match(issued)) {
+        SecretKeys next = storedNext();
+        // An earlier release offered the same keys to two rotations that overlapped, so those in use can be issued again.
+        SecretKeys adopted = Stream.concat(Stream.of(secrets, next), offeredBefore.stream())
+                .filter(each -> each != null && each.match(issued)).findFirst().orElse(null);
+        if (adopted == null) {
             throw new PeerRefusedException(Refusal.WRONG_NODE,
                     "node " + node + " does not hold the private halves of the keys issued to it; rotate them again");
         }
@@ -109,7 +123,9 @@ public final class KeyRing {
         save(folder, adopted, issued);
         secrets = adopted;
         current = prepared;
-        if (!reissued) {
+        offeredBefore.removeIf(each -> each.match(issued));
+        if (next != null && next.match(issued)) {
+            offeredBefore.clear();
             PrivateFiles.delete(folder.resolve(NEXT));
         }
         return true;
@@ -118,8 +134,15 @@ public final class KeyRing {
     /** Deletes the private keys from the bundle, for good. */
     public synchronized void erase() throws IOException {
         erased = true;
+        offeredBefore.clear();
         PrivateFiles.delete(folder.resolve(NEXT));
         PrivateFiles.delete(folder.resolve(CURRENT));
+        deleteLeftovers();
+    }
+
+    /** A crash can leave keys in a half-written file. Call it while nothing else writes to the folder. */
+    public synchronized void deleteLeftovers() throws IOException {
+        PrivateFiles.deleteLeftovers(folder);
     }
 
     private void requireNotErased() throws NodeRemovedException {

@@ -1,6 +1,7 @@
 package dev.hawser.node.keys;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
 import dev.hawser.directory.Directory;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class KnownTrust {
     private static final String FILE = "trust";
 
-    /** {@code authorities} is indexed by epoch; {@code floors} leaves out the nodes that have retired no key. */
+    /**
+     * {@code authorities} is indexed by epoch; {@code floors} leaves out the nodes that have retired no key.
+     *
+     * @param directoryMembers by generation, from {@code directoryGeneration} on. None below the third level, since the
+     *     builds of those would not start on a file that has them.
+     */
     public record Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors,
-            int directoryGeneration) {
+            int directoryGeneration, Map<Integer, List<Integer>> directoryMembers) {
         public Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors) {
-            this(authorities, authorityFloor, floors, 0);
+            this(authorities, authorityFloor, floors, 0, Map.of());
         }
 
         public static Facts of(Topology topology) {
@@ -43,15 +50,22 @@ public final class KnownTrust {
                     topology.authorityFloor(),
                     topology.nodes().stream().filter(node -> node.keyFloor() > KeyRank.of(0, 1))
                             .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)),
-                    topology.placement(Shards.DIRECTORY).settled());
+                    topology.placement(Shards.DIRECTORY).settled(), Map.of());
+        }
+
+        public Facts withDirectoryMembers(Topology topology) {
+            return new Facts(authorities, authorityFloor, floors, directoryGeneration,
+                    topology.retirements(0).directoryMembers());
         }
 
         Facts merge(Facts other) {
             Map<Integer, Long> merged = new TreeMap<>(floors);
             other.floors.forEach((node, floor) -> merged.merge(node, floor, Math::max));
+            int generation = Math.max(directoryGeneration, other.directoryGeneration);
+            TreeMap<Integer, List<Integer>> members = new TreeMap<>(directoryMembers);
+            members.putAll(other.directoryMembers);
             return new Facts(other.authorities.size() > authorities.size() ? other.authorities : authorities,
-                    Math.max(authorityFloor, other.authorityFloor), merged,
-                    Math.max(directoryGeneration, other.directoryGeneration));
+                    Math.max(authorityFloor, other.authorityFloor), merged, generation, members.tailMap(generation));
         }
     }
 
@@ -67,12 +81,16 @@ public final class KnownTrust {
     public KnownTrust(Path folder, Hash cluster) throws IOException {
         this.folder = folder;
         SettingsFile file = new SettingsFile(folder.resolve(FILE), "trust file",
-                List.of("authority", "authority-floor", "key-floor", "directory-generation", "directory-position"));
+                List.of("authority", "authority-floor", "key-floor", "directory-generation", "directory-members",
+                        "directory-position"));
         List<X509Certificate> authorities = file.atLeastOne("authority", SettingsFile::certificate);
         Map<Integer, Long> floors = new TreeMap<>();
         file.all("key-floor", KnownTrust::floor).forEach(floor -> floors.put(floor.getKey(), floor.getValue()));
+        Map<Integer, List<Integer>> members = new TreeMap<>();
+        file.all("directory-members", KnownTrust::numbers)
+                .forEach(line -> members.put(line.getFirst(), line.subList(1, line.size())));
         facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors,
-                file.optional("directory-generation", Integer::parseUnsignedInt, 0));
+                file.optional("directory-generation", Integer::parseUnsignedInt, 0), members);
         saved = facts;
         pin = file.<Optional<LogPosition>>optional("directory-position", text -> Optional.of(position(text)),
                 Optional.empty()).orElse(null);
@@ -90,6 +108,8 @@ public final class KnownTrust {
         if (facts.directoryGeneration() > 0) {
             text.append("directory-generation = ").append(facts.directoryGeneration()).append('\n');
         }
+        facts.directoryMembers().forEach((generation, members) -> text.append("directory-members = " + generation + " "
+                + members.stream().map(String::valueOf).collect(Collectors.joining(" ")) + "\n"));
         if (pin != null) {
             text.append("directory-position = " + pin.term() + " " + pin.index() + " " + pin.hash() + "\n");
         }
@@ -142,6 +162,21 @@ public final class KnownTrust {
                         && copy.hasNode(floor.getKey()) && copy.node(floor.getKey()).keyFloor() < floor.getValue());
     }
 
+    /** What a copy of the directory shows, with all that this node knows beyond it, to check a proof of routes by. */
+    Retirements beyond(Retirements copy) {
+        Facts known = facts;
+        Map<Integer, Long> floors = new TreeMap<>(copy.keyFloors());
+        known.floors().forEach((node, floor) -> floors.merge(node, floor, Math::max));
+        Map<Integer, String> authorityKeys = new TreeMap<>(copy.authorityKeys());
+        for (int epoch = known.authorityFloor(); epoch < known.authorities().size(); epoch++) {
+            authorityKeys.put(epoch, namedKey(known.authorities().get(epoch)));
+        }
+        Map<Integer, List<Integer>> members = new TreeMap<>(copy.directoryMembers());
+        members.putAll(known.directoryMembers());
+        return new Retirements(copy.version(), Math.max(copy.authorityFloor(), known.authorityFloor()), floors,
+                authorityKeys, members, Math.max(copy.directoryGeneration(), known.directoryGeneration()));
+    }
+
     public boolean isRemoved(int node) {
         return keyFloor(node) == KeyRank.NONE_VALID;
     }
@@ -185,6 +220,18 @@ public final class KnownTrust {
         }
         List<String> parts = List.of(value.split(" ", -1));
         return new LogPosition(Long.parseLong(parts.get(0)), Long.parseLong(parts.get(1)), Hash.parse(parts.get(2)));
+    }
+
+    /** An authority's certificate has its signing key in its name. One that does not gives a text that is no key. */
+    private static String namedKey(X509Certificate authority) {
+        return authority.getSubjectX500Principal().getName().replaceFirst("^CN=Hawser authority [0-9]+,OU=", "");
+    }
+
+    private static List<Integer> numbers(String value) {
+        if (!value.matches("[0-9]+( [0-9]+)+")) {
+            throw new IllegalArgumentException("expected a generation and its nodes");
+        }
+        return Stream.of(value.split(" ", -1)).map(Integer::valueOf).toList();
     }
 
     private static Map.Entry<Integer, Long> floor(String value) {
