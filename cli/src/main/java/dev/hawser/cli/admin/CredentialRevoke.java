@@ -1,18 +1,22 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.Enforcement;
+import dev.hawser.admin.Names;
 import dev.hawser.admin.Provisioning;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code credential revoke}. */
-@Command(description = "Revoke a credential, on open connections too. Returns once no node can honour it, which takes 30 s if one does not answer.")
+@Command(description = "Revoke a credential, on open connections too. Returns once no node can honour it, which takes 30 s if one does not answer. For an admin's, monitor's or provisioner's, every node must answer.")
 public final class CredentialRevoke extends EnforcedCommand {
     record Revoked(String id, Set<Integer> unconfirmed, Set<Integer> mayHonour) {}
 
@@ -39,9 +43,34 @@ public final class CredentialRevoke extends EnforcedCommand {
             throw CliException.failed("that is this profile's own credential; first make another with"
                     + " `hawser credential create --admin`, and put its key in the profile");
         }
+        boolean seesStatus = maySeeStatus(admin);
         Enforcement reached = enforce(admin, new Change.RevokeCredential(id()));
         String name = HexFormat.of().toHexDigits(id());
-        print(new Revoked(name, reached.unconfirmed(), reached.mayIgnore()),
-                "Revoked credential " + name + "." + reached.caveat("honour", "honoured"));
+        Set<Integer> mayHonour = new TreeSet<>(reached.mayIgnore());
+        String caveat = reached.caveat("honour", "honoured");
+        // A node that is cut off must go on giving its status, since that is how an outage is mended.
+        if (seesStatus && !reached.unconfirmed().isEmpty()) {
+            fallShort();
+            mayHonour.addAll(reached.unconfirmed());
+            caveat = (reached.isComplete() ? "" : caveat) + " It may still see the status and the cluster's map at "
+                    + Names.nodes(reached.unconfirmed()) + ", for as long as that has not heard. Start, reconnect or"
+                    + " remove what is named, and run this again.";
+        }
+        print(new Revoked(name, reached.unconfirmed(), mayHonour), "Revoked credential " + name + "." + caveat);
+    }
+
+    /** Whether it is an admin's, a monitor's or a provisioner's. Once revoked, any for no named tenant may have been. */
+    private boolean maySeeStatus(Admin admin) {
+        long id = id();
+        try {
+            return admin.evidence()
+                    .list((calls, node) -> calls.credentials(node).stream().filter(each -> each.id() == id).toList(),
+                            () -> {
+                                throw CliException.failed("no majority agrees");
+                            })
+                    .stream().allMatch(each -> each.tenants().isEmpty() && !each.access().isForEvents());
+        } catch (HawserException | CliException inDoubt) {
+            return true;
+        }
     }
 }

@@ -11,9 +11,16 @@ abstract class EnforcedCommand extends AdminCommand {
 
     final Enforcement enforce(Admin admin, Change change) throws InterruptedException {
         Enforcement reached = admin.provisioning().enforce(change, !noWait, terminal()::progress);
-        if (!noWait && !reached.isComplete()) {
-            exitFailed();
+        if (!reached.isComplete()) {
+            fallShort();
         }
         return reached;
+    }
+
+    /** The order does not hold everywhere. */
+    final void fallShort() {
+        if (!noWait) {
+            exitFailed();
+        }
     }
 }

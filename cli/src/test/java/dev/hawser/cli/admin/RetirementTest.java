@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +12,7 @@ import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.protocol.Shards;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,8 @@ class RetirementTest {
     void aCredentialsRevocationNamesEveryNodeThatMayHonourIt() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 2, Map.of())) {
             String key = cluster.ok("tenant create acme --json").json().get("key").asText();
+            String service = cluster.ok("credential create --all-tenants --json").json().get("id").asText();
+            String monitor = cluster.ok("credential create --monitor --json").json().get("id").asText();
             cluster.stop(4, 5);
             cluster.ok("node remove 5 --no-wait");
 
@@ -178,6 +183,24 @@ class RetirementTest {
             JsonNode waited = cluster.ok("credential revoke --json " + key).json();
             assertEquals("[4]", waited.get("unconfirmed").toString());
             assertEquals("[]", waited.get("may_honour").toString());
+            cluster.ok("credential revoke " + service);
+
+            // A node that is cut off goes on giving its status, so a second run must fail too.
+            cluster.refused("credential revoke " + monitor, "may still see the status");
+            OperatedCluster.Ran again = cluster.run("credential revoke --json " + monitor);
+            assertEquals(1, again.exit(), again::toString);
+            assertEquals("[4]", again.json().get("may_honour").toString());
+            cluster.start(4);
+            cluster.await("node 4 hears", () -> cluster.run("credential revoke " + monitor).exit() == 0);
+
+            // With no peer it is never current, and its base has every tenant's name.
+            cluster.stop(1, 2, 3, 4);
+            cluster.start(1);
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            cluster.running(1).handle(
+                    new Request.Call(Profile.load(cluster.profile).key(), AdminClient.DIRECTORY_BASE, new byte[]{0}),
+                    reply::complete);
+            assertEquals(ErrorCode.UNAVAILABLE, assertInstanceOf(Reply.Failure.class, reply.get()).code());
         }
     }
 }
