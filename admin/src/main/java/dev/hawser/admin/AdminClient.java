@@ -19,6 +19,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class AdminClient {
     public static final String CREDENTIALS = "credentials";
     public static final String AUDIT = "audit";
     public static final String GRANTS = "grants";
+    public static final String EXPOSURES = "exposures";
     public static final String READMIT = "readmit";
     public static final String CONSENT = "level-consent";
     public static final String ARCHIVE_FLUSH = "archive-flush";
@@ -303,6 +305,19 @@ public final class AdminClient {
     /** Oldest first. */
     public List<Grant> grants(int node) {
         return list(node, GRANTS, Grant::read);
+    }
+
+    /** Those of the orders after one index and up to another, oldest first. */
+    public List<Exposure> exposures(int node, long after, long through) {
+        List<Exposure> found = new ArrayList<>();
+        for (long reached = after; reached < through;) {
+            Exposure.Page page = WireReader.whole(
+                    client.call(node, EXPOSURES, new WireWriter().number(reached).toBytes()), Exposure.Page::read);
+            page.exposures().stream().filter(each -> each.index() <= through).forEach(found::add);
+            // A member that lies cannot keep this going.
+            reached = Math.max(reached + 1, page.through());
+        }
+        return found;
     }
 
     /** The orders that removed nodes. An older node gives all others too. */

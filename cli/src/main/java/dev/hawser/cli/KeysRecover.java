@@ -1,6 +1,8 @@
 package dev.hawser.cli;
 
+import dev.hawser.admin.Enforcement;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.Admin;
@@ -8,10 +10,12 @@ import dev.hawser.cli.admin.AdminCommand;
 import dev.hawser.cli.admin.AuthoritySecrets;
 import dev.hawser.cli.admin.Lockout;
 import dev.hawser.cli.admin.Suspects;
+import dev.hawser.cli.admin.Suspects.Doubt;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
-import dev.hawser.directory.accounts.Grant;
+import dev.hawser.client.HawserException;
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.NodeEntry;
@@ -19,6 +23,7 @@ import dev.hawser.directory.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -34,17 +39,15 @@ public final class KeysRecover extends HawserCommand {
     private static final int REVOCATIONS_PER_ORDER = 10_000;
     private static final int MOST_LINES = 50;
 
-    /** Something that an operator must judge, and the order that made it. */
-    record Doubt(long index, String what) {}
-
     /**
-     * {@code cutOff} are nodes that await {@code keys enrol}, and {@code problems} the steps that failed. All of it is the
-     * word of the {@code directory}'s members, which are given by their addresses.
+     * {@code cutOff} are nodes that await {@code keys enrol}, {@code standing} what may serve the thief and was not undone,
+     * and {@code problems} the steps that failed. All of it is the word of the {@code directory}'s members, which are given
+     * by their addresses.
      */
     record Recovered(boolean finished, int authority, List<String> revoked, List<Integer> removed, List<Integer> cutOff,
-            List<Doubt> review, List<String> problems, List<String> directory) {}
+            List<Doubt> standing, List<Doubt> review, List<String> problems, List<String> directory) {}
 
-    @Option(names = "--after", paramLabel = "INDEX", description = "The last line of `audit` that is surely yours, or 0. Later credentials are revoked, and later nodes removed. Without it they are only listed.")
+    @Option(names = "--after", paramLabel = "INDEX", description = "The last line of `audit` that is surely yours, or 0. Later credentials are revoked, and nodes that were added or moved later are removed. Without it they are only listed.")
     private @Nullable Long after;
 
     @Option(names = "--keep", paramLabel = "ID", description = "A later credential's id or node's number that is yours. May be repeated. No admin credential is kept.")
@@ -57,7 +60,9 @@ public final class KeysRecover extends HawserCommand {
     private boolean noWait;
 
     private final List<String> revoked = new ArrayList<>();
-    private final List<String> problems = new ArrayList<>();
+    private final Set<String> problems = new LinkedHashSet<>();
+    /** The thief gave no order after this index. */
+    private long through;
 
     @Override
     protected void run() throws IOException, InterruptedException {
@@ -66,8 +71,9 @@ public final class KeysRecover extends HawserCommand {
         AdminCommand.requireUsage(kept.stream().allMatch(id -> id.matches("[0-9a-f]{16}|[1-9][0-9]{0,8}")),
                 "--keep takes a credential's id of 16 hex digits, or a node's number");
 
-        long readmittedAt = Lockout.carryOut(profilePath());
-        if (trusted >= readmittedAt) {
+        Lockout.Done lockout = Lockout.carryOut(profilePath());
+        through = lockout.endedAt();
+        if (trusted >= lockout.readmittedAt()) {
             problems.add("--after " + trusted + " is past the end of `hawser audit`, so it ended nothing.");
         }
         // The thief's nodes go first, so that they get no new keys. Nothing waits for their shards to move yet.
@@ -78,8 +84,7 @@ public final class KeysRecover extends HawserCommand {
         List<Integer> removed = Stream.concat(strangers.stream(), sweep(trusted).stream()).distinct()
                 .filter(this::remove).toList();
         if (!revoked.isEmpty() && !noWait) {
-            // A node that has this order has the earlier revocations too.
-            require("credential", "revoke", revoked.getLast());
+            awaitRevocations();
         }
         report(trusted, removed);
     }
@@ -87,16 +92,57 @@ public final class KeysRecover extends HawserCommand {
     /** Revokes the credentials that must go, and returns the nodes that must. */
     private List<Integer> sweep(long trusted) throws IOException, InterruptedException {
         try (Admin admin = Admin.connect(profilePath())) {
-            Suspects suspects = Suspects.find(admin, trusted);
-            List<Credential> ended = Stream.concat(suspects.admins().stream(), suspects.credentials().stream()
-                    .map(Suspects.Issued::credential).filter(each -> mustGo(each.name()))).toList();
-            for (int from = 0; from < ended.size(); from += REVOCATIONS_PER_ORDER) {
-                admin.awaitSpread(admin.order(ended.stream().skip(from).limit(REVOCATIONS_PER_ORDER)
-                        .map(each -> new Change.RevokeCredential(each.id())).toList()));
+            Suspects suspects;
+            long seen;
+            do {
+                seen = through;
+                suspects = Suspects.find(admin, trusted, through);
+                revoke(admin, ended(suspects));
+            } while (through > seen);
+            List<Integer> nodes = strangers(suspects);
+            if (nodes.size() == admin.directory().topology().members().size()) {
+                problems.add("every node was added or moved after " + trusted + ", so none was removed. Name your own"
+                        + " with --keep.");
+                return List.of();
             }
-            ended.forEach(each -> revoked.add(each.name()));
-            return suspects.nodes().stream().map(Grant::node).filter(node -> mustGo(node.toString())).toList();
+            return nodes;
         }
+    }
+
+    private void revoke(Admin admin, List<Credential> ended) throws InterruptedException {
+        for (int from = 0; from < ended.size(); from += REVOCATIONS_PER_ORDER) {
+            List<Credential> some = ended.subList(from, Math.min(ended.size(), from + REVOCATIONS_PER_ORDER));
+            long index = admin.order(some.stream().map(each -> new Change.RevokeCredential(each.id())).toList());
+            admin.awaitSpread(index);
+            // A provisioner's orders outlive its authority's.
+            if (some.stream().anyMatch(each -> each.access() == Access.PROVISIONER)) {
+                through = index;
+            }
+        }
+        ended.forEach(each -> revoked.add(each.name()));
+    }
+
+    /** A node that has this order has the earlier revocations too. One that was cut off meanwhile will never hear. */
+    private void awaitRevocations() throws IOException, InterruptedException {
+        try (Admin admin = Admin.connect(profilePath())) {
+            Enforcement reached = admin.provisioning().enforce(
+                    new Change.RevokeCredential(Provisioning.credentialId(revoked.getLast())), true,
+                    terminal()::progress);
+            if (!reached.isComplete()) {
+                problems.add("each key is revoked." + reached.caveat("honour", "honoured"));
+            }
+        } catch (HawserException | CliException failure) {
+            problems.add(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private List<Credential> ended(Suspects suspects) {
+        return Stream.concat(suspects.admins().stream(), suspects.credentials().stream()
+                .map(Suspects.Issued::credential).filter(each -> mustGo(each.name()))).toList();
+    }
+
+    private List<Integer> strangers(Suspects suspects) {
+        return suspects.nodes().stream().map(Suspects.Stranger::node).filter(node -> mustGo(node.toString())).toList();
     }
 
     private boolean mustGo(String id) {
@@ -138,25 +184,37 @@ public final class KeysRecover extends HawserCommand {
 
     private boolean require(String... command) {
         String failure = attempt(command);
-        return failure == null || !problems.add(failure);
+        if (failure != null) {
+            problems.add(failure);
+        }
+        return failure == null;
     }
 
     private void report(long trusted, List<Integer> removed) throws IOException {
         try (Admin admin = Admin.connect(profilePath())) {
-            Suspects left = Suspects.find(admin, trusted);
+            Suspects left = Suspects.find(admin, trusted, through);
             Topology topology = admin.directory().topology();
             List<Doubt> review = (after != null
                     ? left.orders().stream()
                             .map(order -> new Doubt(order.index(), order.actor() + ": " + order.summary()))
-                    : Stream.concat(left.nodes().stream().map(grant -> describe(grant, topology)),
+                    : Stream.concat(left.nodes().stream().map(node -> describe(node, topology)),
                             left.credentials().stream().map(KeysRecover::describe)))
                     .toList();
             int authority = admin.authority().epoch();
             List<Integer> cutOff = topology.members().stream()
                     .filter(node -> node.keyFloor() == KeyRank.of(authority, 0) && node.newestRank() == node.keyFloor())
                     .map(NodeEntry::id).toList();
-            Recovered result = new Recovered(problems.isEmpty() && (after != null || review.isEmpty()), authority,
-                    revoked, removed, cutOff, review, problems, directoryAddresses(admin));
+            if (left.unexamined() != null) {
+                problems.add("the orders could not be searched for a moved node or archive, which takes a majority of"
+                        + " the directory's members on this release: " + left.unexamined());
+            }
+            if (problems.isEmpty() && !(ended(left).isEmpty() && strangers(left).isEmpty())) {
+                problems.add("credentials or nodes are left that came to light late; run this again");
+            }
+            Recovered result = new Recovered(
+                    problems.isEmpty() && left.standing().isEmpty() && (after != null || review.isEmpty()), authority,
+                    revoked, removed, cutOff, left.standing(), review, List.copyOf(problems),
+                    directoryAddresses(admin));
             print(result, text(result, admin.secrets()));
             if (!result.finished()) {
                 exitFailed();
@@ -171,8 +229,8 @@ public final class KeysRecover extends HawserCommand {
                 .map(Reply.NodeRoute::address).toList();
     }
 
-    private static Doubt describe(Grant grant, Topology topology) {
-        return new Doubt(grant.index(), "node " + grant.node() + " at " + topology.node(grant.node()).spec().peer());
+    private static Doubt describe(Suspects.Stranger node, Topology topology) {
+        return new Doubt(node.index(), "node " + node.node() + " at " + topology.node(node.node()).spec().peer());
     }
 
     private static Doubt describe(Suspects.Issued issued) {
@@ -195,7 +253,8 @@ public final class KeysRecover extends HawserCommand {
             lines.add("Removed " + Names.nodes(result.removed()) + ".");
         }
         if (!result.cutOff().isEmpty()) {
-            lines.add("Cut off until `hawser keys enrol --node N`: " + Names.nodes(result.cutOff()) + ".");
+            lines.add("Cut off until `hawser keys enrol --node N`: " + Names.nodes(result.cutOff())
+                    + ". Until then the old admin keys may still see the status there.");
         }
         lines.add("This is the word of " + String.join(", ", result.directory())
                 + ", which hold the directory. It counts only if those machines are yours.");
@@ -205,15 +264,24 @@ public final class KeysRecover extends HawserCommand {
                     ? "Review these orders. Their tenants, quotas, placements, removals and revocations stand:"
                     : "Not finished: these are in force, and the thief may have made them. Find your own last order in"
                             + " `hawser audit`, and run this again with --after INDEX.");
-            // The newest are the likeliest to be the thief's.
-            int hidden = Math.max(0, result.review().size() - MOST_LINES);
-            result.review().stream().skip(hidden)
-                    .forEach(doubt -> lines.add("%6d  %s".formatted(doubt.index(), Terminal.printable(doubt.what()))));
-            if (hidden > 0) {
-                lines.add("        and " + hidden + " more, which `hawser audit` and `hawser credential list` show");
-            }
+            list(result.review(), lines);
+        }
+        if (!result.standing().isEmpty()) {
+            lines.add("Not finished: these stand, and the thief may have ordered them. Undo any that is not yours. Once"
+                    + " nothing else is left, a later --after passes over them.");
+            list(result.standing(), lines);
         }
         problems.forEach(problem -> lines.add("Not finished: " + problem));
         return String.join("\n", lines);
+    }
+
+    /** The newest are the likeliest to be the thief's. */
+    private static void list(List<Doubt> doubts, List<String> lines) {
+        int hidden = Math.max(0, doubts.size() - MOST_LINES);
+        doubts.stream().skip(hidden)
+                .forEach(doubt -> lines.add("%6d  %s".formatted(doubt.index(), Terminal.printable(doubt.what()))));
+        if (hidden > 0) {
+            lines.add("        and " + hidden + " more, which `hawser audit` and `hawser credential list` show");
+        }
     }
 }

@@ -11,6 +11,7 @@ import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
+import dev.hawser.engine.directory.PastEntries;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.directory.RollCallTree;
 import dev.hawser.engine.history.Histories;
@@ -44,6 +45,7 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
@@ -289,6 +291,11 @@ public final class Engine {
 
     private <T> CompletableFuture<T> onLoop(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, loop::post);
+    }
+
+    /** See {@link PastEntries#after}. */
+    public List<Entry> directoryEntriesAfter(long index) {
+        return PastEntries.after(index, sync);
     }
 
     /** Tells the node of its own key floor, which a node that its peers shut out cannot learn from the directory. */

@@ -34,11 +34,13 @@ import java.util.stream.Stream;
 public final class Lockout {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** The indexes of the order that issued the new admin key, and of the last that an earlier authority could give. */
+    public record Done(long readmittedAt, long endedAt) {}
+
     private Lockout() {}
 
-    /** Leaves a new admin key in the profile, and a new authority as the only one whose orders count. Returns the
-     * index of the order that issued the key. */
-    public static long carryOut(Path file) throws IOException, InterruptedException {
+    /** Leaves a new admin key in the profile, and a new authority as the only one whose orders count. */
+    public static Done carryOut(Path file) throws IOException, InterruptedException {
         new AuthoritySecrets(file).keepForBackups(_ -> true);
         long index = renewAdminKey(file);
         try (Admin admin = Admin.connect(file)) {
@@ -49,10 +51,15 @@ public final class Lockout {
             }
             Authority next = current.next();
             admin.secrets().update(held -> Stream.concat(held.stream(), Stream.of(next)).toList());
-            admin.awaitSpread(admin.order(
-                    List.of(AuthorityChange.publication(admin.cluster(), current, next), new Change.EndOrders())));
+            long ended = admin.order(
+                    List.of(AuthorityChange.publication(admin.cluster(), current, next), new Change.EndOrders()));
+            // Every unfinished run adds an authority, and a certificate's chain reaches back only so far.
+            ProfileFile.update(file, now -> new Profile(now.cluster(), now.seeds(),
+                    Stream.concat(Stream.of(next.ca()), now.roots().stream()).toList(), now.certificate(), now.key(),
+                    now.authorities(), now.retirements()));
+            admin.awaitSpread(ended);
+            return new Done(index, ended);
         }
-        return index;
     }
 
     /** The order also goes with no credential, because the thief may have revoked the profile's. */

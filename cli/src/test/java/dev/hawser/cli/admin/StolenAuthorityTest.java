@@ -1,23 +1,36 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.admin.pki.SecretKeys;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +121,111 @@ class StolenAuthorityTest {
             cluster.refused("keys recover", "stop every node now");
             ok(cluster, thief, "keys rotate --authority");
             cluster.refused("keys recover --after 0", "stop every node now");
+        }
+    }
+
+    @Test
+    void aMovedNodeIsRemovedAndAnArchiveOrAnUnfreezeIsNamed() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 4, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            cluster.ok("tenant freeze acme");
+            long lastOwn = lastOrder(cluster);
+            Path thief = steal(cluster);
+            // Node 4 still answers, as the thief's machine would, so a rotation would certify it.
+            NodeSpec own = topology(cluster).node(4).spec();
+            try (Admin admin = Admin.connect(thief)) {
+                admin.order(
+                        List.of(new Change.SetAddresses(List.of(new NodeSpec(4, own.zone(), own.peer(), own.client(),
+                                own.http().replace("127.0.0.1", "127.0.0.2"))))));
+            }
+            ok(cluster, thief, "archive set " + dir.resolve("theirs"));
+            ok(cluster, thief, "tenant unfreeze acme");
+            cluster.awaitAtRest();
+
+            Ran ran = cluster.run("keys recover --no-wait --json --after " + lastOwn);
+            assertEquals(1, ran.exit(), ran::toString);
+            assertEquals("[4]", ran.json().get("removed").toString());
+            assertEquals("[]", ran.json().get("problems").toString());
+            List<String> standing = ran.json().get("standing").findValuesAsText("what");
+            assertTrue(standing.size() == 2 && standing.get(0).contains("theirs")
+                    && standing.get(1).contains("acme was unfrozen"), standing::toString);
+
+            // Members of the release before cannot search the orders, and the old keys must go all the same.
+            String before = Profile.load(cluster.profile).key();
+            List.of(1, 2, 3).forEach(node -> cluster.replace(node, AdminClient.EXPOSURES,
+                    _ -> (_, _) -> Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation")));
+            cluster.refused("keys recover --no-wait --after " + lastOrder(cluster), "could not be searched");
+            Profile.load(cluster.profile).withKey(before).save(profile("before"));
+            assertLockedOut(cluster, thief, profile("before"));
+        }
+    }
+
+    @Test
+    void provisionersThatGoOnOrderingDoNotHoldARecoveryUp() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.ok("credential create --provisioner --out " + profile("signups"));
+            long lastOwn = lastOrder(cluster);
+            Path thief = steal(cluster);
+            ok(cluster, thief, "credential create --provisioner --out " + profile("theirs"));
+            // Each member's lists have grown since the one before was asked.
+            String theirs = Profile.load(profile("theirs")).key();
+            AtomicInteger signups = new AtomicInteger();
+            Set<String> theirKeys = ConcurrentHashMap.newKeySet();
+            List.of(1, 2, 3).forEach(node -> cluster.replace(node, AdminClient.CREDENTIALS,
+                    honest -> (caller, call) -> {
+                        if (caller.admin() && call.body()[0] == 0) {
+                            ok(cluster, profile("signups"), "tenant create own" + signups.incrementAndGet());
+                            if (cluster.running(node).engine().directory().authenticate(theirs) != null) {
+                                theirKeys.add(
+                                        ok(cluster, profile("theirs"), "tenant create --json theirs" + signups.get())
+                                                .json().get("key").asText());
+                            }
+                        }
+                        return honest.call(caller, call);
+                    }));
+
+            cluster.ok("keys recover --no-wait --after " + lastOwn);
+            assertLockedOut(cluster, thief);
+            assertFalse(theirKeys.isEmpty());
+            theirKeys.forEach(key -> assertNull(cluster.running(1).engine().directory().authenticate(key)));
+        }
+    }
+
+    @Test
+    void aRecoveryAfterManyUnfinishedRunsKeepsTheProfileAndCertifiesNoKeyFromBefore() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            VerifyingKey copied;
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                copied = KeyRequest.decode(admin.client().call(3, AdminClient.NEXT_KEYS, new byte[0])).keys().signing();
+            }
+            for (int runs = 0; runs < Trust.MAX_CHAIN; runs++) {
+                Lockout.carryOut(cluster.profile);
+            }
+            cluster.ok("keys recover --no-wait --timeout 30");
+            assertNotEquals(copied, cluster.running(3).keys().issued().keyCertificate().key());
+        }
+    }
+
+    @Test
+    void theNodesOfARestoreAreNamedAndStay() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path bundles = dir.resolve("bundles");
+        long lastOwn;
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 1, 1, Map.of())) {
+            cluster.ok("archive set " + vault);
+            lastOwn = lastOrder(cluster);
+            cluster.ok("archive flush --timeout 60");
+            cluster.stop(1);
+            cluster.ok("cluster restore --accept-loss --archive " + vault + " --inventory " + Vaults.inventory(dir, 3)
+                    + " --set memory=32MiB --out " + bundles);
+        }
+        try (var restored = new OperatedCluster(bundles, 3, 0)) {
+            restored.start(2, 3, 4);
+            restored.awaitSaying("is healthy");
+            Ran ran = restored.run("keys recover --no-wait --json --after " + lastOwn);
+            assertEquals(3, topology(restored).members().size(), ran::toString);
+            assertEquals(1, ran.exit(), ran::toString);
+            assertTrue(ran.json().get("standing").toString().contains("a restore put node 4 at"), ran::toString);
         }
     }
 

@@ -7,6 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Exposure;
 import dev.hawser.admin.Listings;
 import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
@@ -34,6 +35,7 @@ import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -61,6 +63,8 @@ import java.util.stream.Stream;
 /** A node's side of {@link AdminClient}. A credential lets a caller look; only a signed order changes. */
 public final class AdminOperations {
     private static final int READMIT_BYTES = 1024;
+    /** A page of the directory's entries, which can end with the largest. */
+    private static final int EXPOSURES_BYTES = 4 << 20;
     private static final long LONGEST_PAUSE_MILLIS = 512;
     private static final String CLIENT_PORT_UNREACHABLE = "most of its peers get no answer from this node's client"
             + " port, so it leads only where no other member can; check `listen-client`, and any firewall between nodes";
@@ -93,8 +97,8 @@ public final class AdminOperations {
                 (caller, call) -> admin.outcome(caller, WireReader.whole(call.body(), Id128::read)), PROVISIONER);
         operations.registerForAdmins(AdminClient.GENESIS,
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
-        operations.registerForAdmins(AdminClient.DIRECTORY_BASE,
-                (_, call) -> admin.directoryBase(WireReader.whole(call.body(), WireReader::number)));
+        operations.registerForAdmins(AdminClient.DIRECTORY_BASE, operations
+                .onceCurrent((_, call) -> admin.directoryBase(WireReader.whole(call.body(), WireReader::number))));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()), PROVISIONER);
         operations.registerBlocking(AdminClient.ACCESS,
                 (caller, _) -> result(out -> out.u8(caller.access().ordinal())));
@@ -116,6 +120,8 @@ public final class AdminOperations {
                 PROVISIONER);
         operations.registerForAdmins(AdminClient.GRANTS,
                 operations.onceCurrent(listing(_ -> admin.directory.grants(), Grant::write)));
+        operations.registerForAdmins(AdminClient.EXPOSURES, operations.onceCurrent((_, call) -> Operations
+                .inTurn(EXPOSURES_BYTES, () -> admin.exposures(WireReader.whole(call.body(), WireReader::number)))));
         operations.registerForAdmins(AdminClient.AUDIT,
                 operations.onceCurrent(listing(admin::audit, Outcome::write)), PROVISIONER);
     }
@@ -144,6 +150,13 @@ public final class AdminOperations {
         Set<Long> indexes = directory.topology().nodes().stream().filter(NodeEntry::removed).map(NodeEntry::since)
                 .collect(Collectors.toSet());
         return directory.audit().stream().filter(outcome -> indexes.contains(outcome.index())).toList();
+    }
+
+    private Reply exposures(long after) {
+        List<Entry> entries = engine.directoryEntriesAfter(after);
+        return entries.isEmpty()
+                ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
+                : result(Exposure.Page.of(entries, directory)::write);
     }
 
     private static TenantInfo info(Tenant tenant) {
