@@ -9,10 +9,12 @@
   [rewrite](h10-store-loses-its-last-writes.md).
 - **The same mistake elsewhere.** A member that starts from the newest base does without entries that nobody has trimmed. A move to new members, or disks that filled in turn, took
   every copy of a damaged volume that way. The leader now reads back what it still holds before such an offer (`OfferLooks`), unless the shard is short of copies.
+- **What a second tester broke.** The first fix read only what reads need. An older volume's base and its merged-away tables could be lost, and a restore was then refused without
+  `--quick`. Those are read too (`whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim`).
 - **Rejected.** Having the trim consult the scrub, which helps only for damage that a sample meets. Making each base again, as a signer does: five members would do the costliest
   part of archiving that three do now. Reading the whole index for each trim: a table can have 3 GB, and follows from the volumes.
 - **Tests.** `FailingStoreTest.oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain`, `whatIsLostIsWrittenAgainThoughNoTrimIsDue`,
   `aMoveDoesNotTakeTheLastCopiesOfADamagedVolume` and `aFullMemberKeepsItsCopyOfADamagedVolume`; planted as `trim-after-a-sample`.
-- **Cost.** Each replica downloads and hashes each volume once more, or twice if it trims it in parts, and each table once. This was not timed. If a volume is lost after every
+- **Cost.** Each replica downloads and hashes each volume once more, or twice if it trims it in parts, and each table once or twice. This was not timed. If a volume is lost after every
   member has trimmed a part of it, they keep the rest, and trim that shard no further until it is put back. A trimmed shard's move first downloads the archived log that
   its leader keeps, three days of it by default, so it is no longer quick for a busy shard.

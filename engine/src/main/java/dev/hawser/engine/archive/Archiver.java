@@ -204,13 +204,17 @@ public final class Archiver {
             proposals--;
         }
         if (newest != null && (!isPublished(backlog, newest) || backlog.readsAgain)) {
+            boolean forFlush = backlog.readsAgain;
             run(shard, backlog, () -> {
                 Base base = objects.base(newest.statement().base());
+                if (forFlush) {
+                    base.kept().forEach(objects::page);
+                }
                 publisher.publish(newest);
                 return base;
             }, base -> {
                 backlog.published = base;
-                backlog.readsAgain = false;
+                backlog.readsAgain &= !forFlush;
             });
         } else if (!hasLooked(shard, backlog, newest)) {
             lookOn(shard, backlog);

@@ -13,18 +13,23 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Comes before a trim. Days may have passed since a volume was certified, so each member reads back every byte that is to
- * replace its own entries, and the tables that lead there. It reads all of a volume before it gives up the first entry, since
+ * replace its own entries, the base and tables that were written with each volume, and the newest tables that lead there. It reads all of a volume before it gives up the first entry, since
  * only a whole one can be written again.
  */
 final class LastLook {
     /** A longer trim is made in parts, so that each follows soon after its reading. */
     private static final int MOST_VOLUMES = 16;
+    /** The base of a volume that is this near to the newest is found through the store, and any other through the log. */
+    private static final int NEAR_VOLUMES = 16;
     private static final int CACHE_BYTES = 2 << 20;
 
     /** What has been read back. Another look can go on from it. */
@@ -47,10 +52,20 @@ final class LastLook {
     private long through;
     private int volumes;
     private @Nullable TableCheck check;
+    private final Certified newest;
+    /** By their ends, the newest few bases. */
+    private final NavigableMap<Long, Base> bases = new TreeMap<>();
+    /** How far the present volume has been read, or 0; and the tables that were written with it. */
+    private long readThrough;
+    private List<Table> ownTables = List.of();
 
-    private LastLook(Store store, ShardObjects objects, Base base, long through, Seen seen, boolean mayEndEarly) {
+    private LastLook(Store store, ShardObjects objects, Certified newest, long through, Seen seen,
+            boolean mayEndEarly) {
         this.store = store;
         this.objects = objects;
+        this.newest = newest;
+        Base base = objects.base(newest.certificate().statement().base());
+        bases.put(base.end().index(), base);
         this.through = through;
         this.seen = seen;
         this.mayEndEarly = mayEndEarly;
@@ -64,13 +79,17 @@ final class LastLook {
     }
 
     /** {@code through} ends a stored run. */
-    static LastLook beforeTrim(Store store, ShardObjects objects, Base base, long through, Seen seen) {
-        return new LastLook(store, objects, base, through, seen, true);
+    static LastLook beforeTrim(Store store, ShardObjects objects, Certified newest, long through, Seen seen) {
+        return new LastLook(store, objects, newest, through, seen, true);
     }
 
     /** Of all that the base covers and this replica has not trimmed. */
-    static LastLook beforeOffer(Store store, ShardObjects objects, Base base, Seen seen) {
-        return new LastLook(store, objects, base, base.end().index(), seen, false);
+    static LastLook beforeOffer(Store store, ShardObjects objects, Certified newest, Seen seen) {
+        return new LastLook(store, objects, newest, newest.certificate().through(), seen, false);
+    }
+
+    Base base() {
+        return archived.base();
     }
 
     /** How far the replica may trim, once the look is over. */
@@ -84,8 +103,12 @@ final class LastLook {
             readVolume();
             return false;
         }
-        Table table = relied(archived.base(), through).stream().filter(each -> !seen.tables.contains(each)).findFirst()
-                .orElse(null);
+        return readSome(relied(archived.base(), through));
+    }
+
+    /** Returns whether all have been read. */
+    private boolean readSome(List<Table> tables) {
+        Table table = tables.stream().filter(each -> !seen.tables.contains(each)).findFirst().orElse(null);
         if (table != null) {
             check = check == null ? new TableCheck(pages, table) : check;
             if (check.step()) {
@@ -98,16 +121,38 @@ final class LastLook {
 
     private void readVolume() {
         try {
-            seen.next = read(archived.restOfVolume(seen.next)) + 1;
+            if (readThrough == 0) {
+                readThrough = read(archived.restOfVolume(seen.next));
+            } else if (readSome(ownTables)) {
+                seen.next = readThrough + 1;
+                readThrough = 0;
+                if (++volumes >= MOST_VOLUMES) {
+                    endHere();
+                }
+            }
         } catch (StoreException failure) {
+            check = null;
             // What has been read may go, and the next trim begins with the failure.
             if (!endHere()) {
                 throw failure;
             }
         }
-        if (++volumes >= MOST_VOLUMES) {
-            endHere();
+    }
+
+    /** A restore checks each volume by making its base again, and so needs tables that later ones have taken in. */
+    private List<Table> tablesWrittenWith(long end) {
+        Certified certified = base().end().index() - end > NEAR_VOLUMES * (end + 1 - seen.next)
+                ? newest.ofVolumeWith(store, end)
+                : null;
+        while (certified == null && bases.firstKey() > end) {
+            Base before = objects.base(bases.firstEntry().getValue().previous());
+            bases.put(before.end().index(), before);
         }
+        Base own = certified == null
+                ? Objects.requireNonNull(bases.get(end))
+                : objects.base(certified.certificate().statement().base());
+        return Stream.concat(own.index().stream(), own.heads().stream()).filter(table -> table.lastIndex() == end)
+                .toList();
     }
 
     private boolean endHere() {
@@ -133,6 +178,7 @@ final class LastLook {
             throw failure;
         }
         archived.requireSlots(seen.next, pieces.getLast().last());
+        ownTables = isWhole ? tablesWrittenWith(pieces.getLast().last()) : List.of();
         return pieces.getLast().last();
     }
 

@@ -6,7 +6,6 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
-import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +66,7 @@ final class OfferLooks {
 
     private void start(HostedShard shard, ArchiveCertificate newest, Progress progress) {
         progress.running = true;
-        Look look = new Look(newest, progress.seen);
+        Look look = new Look(new Certified(newest, shard.committed()), progress.seen);
         lane.<Boolean>run(shard.id, Urgency.REDUNDANCY,
                 rewriter.<Boolean>watching(shard.id, look, progress.seen::place),
                 () -> !shard.isDropped() && progress.equals(byShard.get(shard.id)), done -> {
@@ -78,20 +77,20 @@ final class OfferLooks {
     }
 
     private final class Look implements Supplier<@Nullable Boolean> {
-        private final ArchiveStatement newest;
+        private final Certified newest;
         private final LastLook.Seen seen;
         private @Nullable LastLook look;
 
-        Look(ArchiveCertificate newest, LastLook.Seen seen) {
-            this.newest = newest.statement();
+        Look(Certified newest, LastLook.Seen seen) {
+            this.newest = newest;
             this.seen = seen;
         }
 
         @Override
         public @Nullable Boolean get() {
             if (look == null) {
-                ShardObjects objects = set.histories.objects(newest.shard());
-                look = LastLook.beforeOffer(loop.store, objects, objects.base(newest.base()), seen);
+                ShardObjects objects = set.histories.objects(newest.certificate().statement().shard());
+                look = LastLook.beforeOffer(loop.store, objects, newest, seen);
             }
             return look.step() ? true : null;
         }

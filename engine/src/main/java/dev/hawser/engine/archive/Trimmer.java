@@ -1,6 +1,5 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
@@ -86,7 +85,7 @@ final class Trimmer {
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }
-        Preparation preparation = new Preparation(shard.id, certificate, through);
+        Preparation preparation = new Preparation(shard.id, new Certified(certificate, shard.committed()), through);
         Supplier<@Nullable Base> job = rewriter.watching(shard.id,
                 new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard)), preparation.seen::place);
         start(lanes.trims, held != null, shard, job, base -> {
@@ -156,27 +155,24 @@ final class Trimmer {
     /** Reads back what must be in the archive before a trim. */
     private final class Preparation implements Supplier<@Nullable Base> {
         private final int shard;
-        private final ArchiveCertificate certificate;
+        private final Certified newest;
         private final long wanted;
         private final LastLook.Seen seen = new LastLook.Seen();
-        private @Nullable Base base;
         private @Nullable LastLook look;
 
-        Preparation(int shard, ArchiveCertificate certificate, long wanted) {
+        Preparation(int shard, Certified newest, long wanted) {
             this.shard = shard;
-            this.certificate = certificate;
+            this.newest = newest;
             this.wanted = wanted;
         }
 
         @Override
         public @Nullable Base get() {
             if (look != null) {
-                return look.step() ? base : null;
+                return look.step() ? look.base() : null;
             }
-            ShardObjects objects = set.histories.objects(shard);
-            base = objects.base(certificate.statement().base());
-            publisher.publish(certificate);
-            look = LastLook.beforeTrim(loop.store, objects, base, wanted, seen);
+            look = LastLook.beforeTrim(loop.store, set.histories.objects(shard), newest, wanted, seen);
+            publisher.publish(newest.certificate());
             return null;
         }
 

@@ -7,8 +7,6 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.DamagedException;
@@ -70,16 +68,11 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
 
     private void fill() {
         long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
+        Stretches log = new Stretches(loop.store, loop.cluster(), objects.shard(), committed, null);
         while (next <= committed && filling.weight() < until) {
-            // A spoilt record would fail every volume's read-back. Read by itself, it is found and repaired.
-            Run run = loop.store.copy(objects.shard(), next);
-            Stretch stretch = run != null && run.isSound() ? run : null;
+            Stretch stretch = log.from(next);
             if (stretch == null) {
-                SealedBatch batch = loop.store.run(objects.shard(), next);
-                if (batch == null) {
-                    throw new DamagedException(objects.shard(), 0); // The replica has been dropped.
-                }
-                stretch = batch.from(next);
+                throw new DamagedException(objects.shard(), 0); // The replica has been dropped.
             }
             filling.add(stretch);
             next = stretch.end().index() + 1;

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
@@ -91,6 +92,52 @@ class FailingStoreTest {
         });
     }
 
+    /** No read needs these any more, but a restore checks each volume by them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2"})
+    void whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim(String object) {
+        play((s, archivist) -> {
+            String name = first(s, object);
+            archive(s, archivist, 3);
+            byte[] lost = objects(s).remove(name);
+            keepNothing(s);
+            s.within(30 * SECOND, "one trims", () -> members(s).stream().anyMatch(member -> trimmed(member) > 0));
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    /** They were sent runs, and so lack the seals of the entries that the volume ends with. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void newMembersWriteAgainAVolumeThatWasCutBeforeTheirTime(int events) {
+        play((s, archivist) -> {
+            Set<String> before = Set.copyOf(objects(s).keySet());
+            archive(s, archivist, events + 4);
+            String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !before.contains(each))
+                    .findFirst().orElseThrow();
+            s.moveAndWait(s.d, s.e, s.nodes.get(5));
+            s.recover();
+            byte[] lost = objects(s).remove(name);
+            keepNothing(s);
+            trimAll(s, 1);
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    @Test
+    void theHeadsOfATrimmedShardAreWrittenAgain() {
+        play((s, archivist) -> {
+            keepNothing(s);
+            trimAll(s, 1);
+            s.run(5 * SECOND);
+            String name = new ShardObjects(s.world.archive, s.world.cluster(), 0)
+                    .name(s.a.boot().store().trims().base(0).base().kept().getLast().object());
+            byte[] lost = objects(s).remove(name);
+            archivist.flushAll();
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
     /** New members would start from the newest base, and the old ones would then delete their logs. */
     @Test
     void aMoveDoesNotTakeTheLastCopiesOfADamagedVolume() {
@@ -153,7 +200,8 @@ class FailingStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*", "eras/.*/certificates/.*"})
+    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2", "genesis/.*", "eras/.*/directory/.*",
+            "eras/.*/certificates/.*"})
     void aFlushLeavesWhatARestoreStartsFrom(String object) {
         play((s, archivist) -> {
             String name = first(s, object);
