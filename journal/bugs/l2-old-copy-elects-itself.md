@@ -9,11 +9,11 @@
   - Few voters that do not count wait until their node has listened for 3 s, has reached its pin, and holds the directory of every peer that it hears (`OldCopies`).
   - They then need a pre-vote from each node of every later generation, since a move can end before the directory hears of it (`Witnesses`). That takes no new message.
   - A copy with one or two voters whose generation is over is dropped once another member leads, as it may have led itself on.
-  - Few voters stop renewing their trust in the directory while half of their peers have another.
+  - A node with few voters stops serving once half of its peers have had another directory for three failure timeouts. At first it only stopped renewing its trust, which left it 27 s.
 - **Wrong guesses.** A probe's ack cannot stand for a witness: a learner may hold entries that its leader never synced, and the ack does not name its voters.
   Dropping every superseded replica would empty honest laggards, and the last copy after a loss.
-- **What cannot be fixed.** A whole bundle from the days of one node, started where no peer reaches it, is exactly a cluster of one node. It serves until it has heard them.
-- **Tests.** `sim/run --resize`: with `stand-without-listening` planted, 4 of the first 40 seeds fail. Sixty seeds did not find `stand-without-witnesses`, so that and
-  `keep-a-copy-left-behind` have scripts in `OldCopiesTest`.
+- **What cannot be fixed.** A whole bundle from the days of one node, started where no peer reaches it, is exactly a cluster of one node. It serves until it has heard them, and must then be emptied.
+- **Tests.** `sim/run --resize`: with `stand-without-listening` planted, 4 of the first 40 seeds fail. Sixty seeds did not find `stand-without-witnesses`, so that,
+  `keep-a-copy-left-behind` and `serve-when-outvoted` have scripts in `OldCopiesTest`.
 - **Cost.** A shard of one or two members serves 3 s later after each start, the first included. In a move it waits for the new nodes, or for a vouch. One lying peer can
   make such a shard wait for a vouch too. A follower that lags a whole move refuses token reads until it has caught up.

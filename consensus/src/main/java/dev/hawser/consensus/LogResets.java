@@ -7,6 +7,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The changes to a replica's log that no leader's entries make: a damaged tail is lost, or the log starts from a base. */
@@ -32,6 +33,13 @@ public final class LogResets {
     static void stopCounting(Replica replica) {
         replica.save(replica.hardState().withLostData(true));
         replica.incarnationState().startOver();
+    }
+
+    /** For a replica that doubts its log. As after a restart, a term can then begin without it, and it can stand aside. */
+    public static void giveUpSeat(Replica replica) {
+        if (replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0) {
+            replica.incarnationState().startOver();
+        }
     }
 
     /** For a leader that has found that its log must be reset first. */

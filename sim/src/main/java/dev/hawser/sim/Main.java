@@ -91,14 +91,14 @@ public final class Main implements Callable<Integer> {
     }
 
     private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
+        if (thief) {
+            return Simulation.runWithAThief(seed, archive, tracer);
+        }
         if (archive) {
             return Simulation.runWithArchive(seed, tracer);
         }
         if (resize) {
             return Simulation.runResizing(seed, tracer);
-        }
-        if (thief) {
-            return Simulation.runWithAThief(seed, tracer);
         }
         if (!hostile) {
             return clients ? Simulation.runWithClients(seed, tracer) : Simulation.run(seed, tracer);

@@ -73,7 +73,7 @@ public final class Simulation {
             return runWithClients(seed, tracer);
         }
         if (seed % CLIENT_SHARE == THIEFS_SEED) {
-            return runWithAThief(seed, tracer);
+            return runWithAThief(seed, false, tracer);
         }
         Dice dice = new Dice(seed);
         World world = new World(dice, Shape.draw(dice), tracer);
@@ -126,7 +126,7 @@ public final class Simulation {
     }
 
     /** The same, with retired keys in the hands of someone who forges commits. */
-    public static Result runWithAThief(long seed, @Nullable Consumer<String> tracer) {
+    public static Result runWithAThief(long seed, boolean archives, @Nullable Consumer<String> tracer) {
         Dice dice = new Dice(seed);
         int replicas = dice.among(3, 5, 5, 5);
         World world = new World(dice, Shape.plain(replicas + dice.among(0, 0, 1, 2), replicas, dice.among(1, 2, 5)),
@@ -135,8 +135,20 @@ public final class Simulation {
         return judge(seed, world, () -> {
             Operator operator = new Operator(world);
             Thief thief = new Thief(world, operator);
+            Archivist archivist = new Archivist(world, operator);
+            if (archives) {
+                startWithArchive(world, operator, archivist);
+                archivist.start();
+            }
             world.scheduler.after(SECOND, thief::start);
-            play(world, operator, faults, 8 * SECOND, thief::stop);
+            play(world, operator, faults, 8 * SECOND, () -> {
+                thief.stop();
+                archivist.stop();
+            });
+            if (archives) {
+                archivist.flushAll();
+                archivist.restore();
+            }
         });
     }
 
@@ -168,11 +180,7 @@ public final class Simulation {
             Operator operator = new Operator(world);
             Clients clients = new Clients(world, operator);
             Archivist archivist = new Archivist(world, operator);
-            world.localRetentionBytes = dice.among(1, 1, 4 << 10, 32 << 10, 0);
-            world.machines().forEach(Machine::start);
-            operator.raiseLevel();
-            world.scheduler.runUntil(operator::isIdle, 60 * SECOND);
-            archivist.setArchive();
+            startWithArchive(world, operator, archivist);
             clients.addTenant();
             clients.addTenant();
             for (int restores = dice.among(1, 1, 2);; restores--) {
@@ -190,6 +198,14 @@ public final class Simulation {
                 world.machines().forEach(Machine::start);
             }
         });
+    }
+
+    private static void startWithArchive(World world, Operator operator, Archivist archivist) {
+        world.localRetentionBytes = world.dice.among(1, 1, 4 << 10, 32 << 10, 0);
+        world.machines().forEach(Machine::start);
+        operator.raiseLevel();
+        world.scheduler.runUntil(operator::isIdle, 60 * SECOND);
+        archivist.setArchive();
     }
 
     private static void playWithArchive(World world, Operator operator, Clients clients, Archivist archivist,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,8 @@ class SimulationTest {
             missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
         }
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
-        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
+        missed.removeAll(
+                Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED, Landmark.RUN_SPLIT));
         assertEquals(Set.of(), missed);
     }
 
@@ -55,12 +57,24 @@ class SimulationTest {
 
     @Test
     void answersAndVotesCountOnlyAmongTheMembersThatTheyWereGivenUnder() {
-        LongStream.rangeClosed(1, 12).parallel().forEach(seed -> {
-            Throwable failure = Simulation.runResizing(seed, null).failure();
-            if (failure != null) {
-                throw new AssertionError("replay it with sim/run --resize --trace " + seed, failure);
+        assertNotEquals(0, timesReached(Landmark.RUN_SPLIT, "--resize", seed -> Simulation.runResizing(seed, null)));
+    }
+
+    @Test
+    void noForgeryReachesTheArchive() {
+        assertNotEquals(0, timesReached(Landmark.KEY_RETIRED_IN_LOG, "--thief --archive",
+                seed -> Simulation.runWithAThief(seed, true, null)));
+    }
+
+    /** Runs the first dozen seeds of a mode, which must pass. */
+    private static long timesReached(Landmark landmark, String mode, LongFunction<Simulation.Result> run) {
+        return LongStream.rangeClosed(1, 12).parallel().mapToObj(run).mapToLong(result -> {
+            if (result.failure() != null) {
+                throw new AssertionError("replay it with sim/run " + mode + " --trace " + result.seed(),
+                        result.failure());
             }
-        });
+            return result.landmarks().get(landmark);
+        }).sum();
     }
 
     @ParameterizedTest

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
  * @param background writes and merges indexes, gives space back, and scrubs
  * @param onProgress called when {@link Store#synced()}, the backlog or the health has changed: on any thread, and
  *        perhaps before opening has returned
- * @param sealsAreReal false only for tests whose runs have any seal
+ * @param sealsAreReal false only for the test of a stored folder whose seals sign nothing
  */
 public record StoreHost(Executor writer, Executor background, Runnable onProgress, boolean sealsAreReal) {
     public StoreHost(Executor writer, Executor background, Runnable onProgress) {

@@ -27,13 +27,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Builds runs that link. The store checks no signature, so their seals are any from two flushes. */
+/** Builds runs that link. Each is sealed as a part of a flush. */
 final class Batches {
     static final Hash CLUSTER = new Hash(1, 2, 3, 4);
     static final Id128 TENANT = new Id128(77, 78);
-    private static final List<Seal> SEALS = Stream.concat(flush(1).stream(), flush(2).stream()).toList();
+    private static final Signer SIGNER = signer();
 
     private final SplittableRandom random;
     private long nextEventId;
@@ -42,10 +41,15 @@ final class Batches {
         random = new SplittableRandom(seed);
     }
 
-    private static List<Seal> flush(int number) {
+    private static Signer signer() {
         SigningKey key = SigningKey.fromSeed(new byte[32]);
-        Signer signer = new Signer(CLUSTER, KeyCertificate.issue(CLUSTER, key, 1, 1, key.publicKey()), key);
-        return signer.seal(IntStream.range(0, 32).mapToObj(leaf -> new Hash(leaf, -number, -2, -3)).toList());
+        return new Signer(CLUSTER, KeyCertificate.issue(CLUSTER, key, 1, 1, key.publicKey()), key);
+    }
+
+    private static Seal seal(Hash statement) {
+        return SIGNER.seal(
+                IntStream.range(0, 32).mapToObj(leaf -> leaf == 0 ? statement : new Hash(leaf, -1, -2, -3)).toList())
+                .getFirst();
     }
 
     static LogPosition origin(int shard) {
@@ -93,7 +97,7 @@ final class Batches {
             entries.add(new Entry(CLUSTER, shard, term, last.index() + 1, last.hash(), body));
             last = entries.getLast().position();
         }
-        return new SealedBatch(entries, SEALS.get(Math.floorMod(last.hash().a(), SEALS.size())));
+        return new SealedBatch(entries, seal(last.hash()));
     }
 
     /** A block, and the batches that its entries must be read back as. */
@@ -107,7 +111,7 @@ final class Batches {
 
     static InBlock block(List<Entry> entries) {
         Block block = Block.of(CLUSTER, entries);
-        BlockSeal seal = new BlockSeal(block.hashes(), SEALS.get(Math.floorMod(block.root().a(), SEALS.size())));
+        BlockSeal seal = new BlockSeal(block.hashes(), seal(block.root()));
         return new InBlock(block, seal, IntStream.range(0, entries.size())
                 .mapToObj(entry -> new SealedBatch(List.of(entries.get(entry)), seal.on(entry))).toList());
     }

@@ -68,7 +68,7 @@ class FileStoreTest {
     }
 
     private Store open(Disk disk, Hash cluster, int node) throws IOException {
-        return LogStore.open(disk, cluster, node, SMALL, new StoreHost(pool, pool, progress::release, false));
+        return LogStore.open(disk, cluster, node, SMALL, new StoreHost(pool, pool, progress::release));
     }
 
     private Store open() throws IOException {

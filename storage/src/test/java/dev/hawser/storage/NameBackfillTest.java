@@ -19,12 +19,13 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The folder was written by the release of format 2, with the tiny settings. Shards 0 and 1 have 100 streams each, nearly all
- * in index files. Shard 2 has one entry, which the snapshot holds as uncommitted.
+ * in index files. Shard 2 has one entry, which the snapshot holds as uncommitted. Its seals sign nothing.
  */
 class NameBackfillTest {
     private final SteppedStore node = new SteppedStore(1);
 
     NameBackfillTest() throws IOException {
+        node.sealsAreReal = false;
         node.disk.wipe();
         Disk disk = node.disk.mount();
         try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/store-without-names.zip"))) {

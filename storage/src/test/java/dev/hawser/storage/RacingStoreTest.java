@@ -56,7 +56,7 @@ class RacingStoreTest {
         SplittableRandom random = new SplittableRandom(seed);
         SimulatedDisk disk = new SimulatedDisk(seed);
         try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
-            StoreHost host = new StoreHost(pool, pool, progress::release, false);
+            StoreHost host = new StoreHost(pool, pool, progress::release);
             try (Store store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, StoreSettings.TINY, host)) {
                 List<CompletableFuture<Void>> readers = Stream.generate(random::split).limit(3)
                         .map(own -> CompletableFuture

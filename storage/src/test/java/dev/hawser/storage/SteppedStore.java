@@ -20,6 +20,7 @@ final class SteppedStore {
     final Queue<Runnable> writer = new ArrayDeque<>();
     final Queue<Runnable> background = new ArrayDeque<>();
     StoreSettings settings = StoreSettings.TINY;
+    boolean sealsAreReal = true;
     Store store;
     Map<Integer, SavedReplica> recovered;
 
@@ -33,7 +34,7 @@ final class SteppedStore {
         writer.clear();
         background.clear();
         store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, settings,
-                new StoreHost(writer::add, background::add, () -> {}, false));
+                new StoreHost(writer::add, background::add, () -> {}, sealsAreReal));
         recovered = store.takeRecovered();
     }
 

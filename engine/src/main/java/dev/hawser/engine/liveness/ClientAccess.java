@@ -41,13 +41,13 @@ public final class ClientAccess {
         return found.getOrDefault(node, ProbeResult.NONE);
     }
 
-    /** Takes the peers' recent heartbeats. */
-    void review(List<Heartbeat> heartbeats) {
+    /** Takes the peers' recent heartbeats. Each shard peer that is reached is a witness, even before it has found anything. */
+    void review(List<Heartbeat> heartbeats, long shardPeers) {
         List<ProbeResult> witnesses = Stream
                 .concat(Stream.of(foundAt(self)), heartbeats.stream().map(Heartbeat::yourClientPort))
                 .filter(result -> result != ProbeResult.NONE).toList();
         long silent = witnesses.stream().filter(result -> result == ProbeResult.SILENT).count();
-        unreachable = silent >= LEAST_WITNESSES && 2 * silent > witnesses.size();
+        unreachable = silent >= LEAST_WITNESSES && 2 * silent > Math.max(witnesses.size(), shardPeers + 1);
     }
 
     /** Whether most witnesses get no answer from this node's client port. */

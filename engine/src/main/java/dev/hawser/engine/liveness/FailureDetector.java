@@ -215,7 +215,7 @@ public final class FailureDetector {
             cutOffUntil = loop.now() + loop.settings.failureNanos();
         }
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
-        clientAccess.review(heartbeats);
+        clientAccess.review(heartbeats, shardPeers.stream().filter(this::reachable).count());
         Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
                 clientAccess.isUnreachable(), lostMostShardPeers() || wasCutOff(),
                 heartbeats.stream().map(Heartbeat::condition).toList());

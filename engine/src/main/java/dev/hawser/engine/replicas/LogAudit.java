@@ -1,6 +1,7 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
@@ -108,6 +109,10 @@ final class LogAudit {
             open.comparedAt = loop.now();
             askToConfirm(open);
             open.rivals.forEach((node, rival) -> ask(open, node, rival, this::startAgain));
+            if (open.rivals.containsKey(shard.replica.leader())) {
+                // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
+                LogResets.giveUpSeat(shard.replica);
+            }
             open.rivals.clear();
             // These two are answered in any term. One shows a member's entry at the commit, the other a shorter log.
             for (int node : loop.directory.topology().placement(shard.id).current()) {

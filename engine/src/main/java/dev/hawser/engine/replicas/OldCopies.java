@@ -19,10 +19,14 @@ public final class OldCopies {
     private final FailureDetector failureDetector;
     private boolean listening;
     private long listeningSince;
+    /** When this node's directory was last level with most peers', or gaining on them. */
+    private long agreedAt;
+    private long agreedVersion;
 
     OldCopies(Loop loop, FailureDetector failureDetector) {
         this.loop = loop;
         this.failureDetector = failureDetector;
+        agreedAt = loop.now();
     }
 
     boolean areFew(Configuration configuration) {
@@ -47,10 +51,19 @@ public final class OldCopies {
                 && (loop.directory.hasReachedPin() || (isDirectory && replica.log().holds(loop.directory.pinned())));
     }
 
-    /** Whether the replica's voters are few, and half of this node's peers have a directory that its own does not hold. */
-    public boolean isOutvoted(Replica replica) {
-        int dissenters = areFew(replica.log().configuration()) ? dissenters() : 0;
-        return dissenters > 0 && 2 * dissenters >= failureDetector.peers(_ -> true).size();
+    /**
+     * Whether a shard here has few voters, and half of this node's peers have for some time had a directory that its own does not
+     * lead to. It may have been out of their reach while it listened. Call it at each tick.
+     */
+    public boolean isOutvoted(List<HostedShard> shards) {
+        int dissenters = dissenters();
+        if (agreedVersion != loop.directory.version() || dissenters == 0
+                || 2 * dissenters < failureDetector.peers(_ -> true).size()) {
+            agreedAt = loop.now();
+            agreedVersion = loop.directory.version();
+        }
+        return loop.now() - agreedAt > loop.timeouts.request()
+                && shards.stream().anyMatch(shard -> areFew(shard.replica.electors()));
     }
 
     private int dissenters() {

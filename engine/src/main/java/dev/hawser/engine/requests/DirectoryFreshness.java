@@ -42,6 +42,7 @@ public final class DirectoryFreshness {
     private volatile long knownKeyFloor;
     private volatile boolean retired;
     private volatile boolean enrolledUnawares;
+    private volatile boolean outvoted;
 
     public DirectoryFreshness(ShardSet shards, Flusher flusher) {
         this.shards = shards;
@@ -76,6 +77,9 @@ public final class DirectoryFreshness {
         if (enrolledUnawares) {
             return "this node has been enrolled again, and has yet to hear what was retired with its old key";
         }
+        if (outvoted) {
+            return "this node's peers have a directory that its own does not lead to; its disk may be an old copy";
+        }
         if (!shards.anyRecovered() && starting != null) {
             return starting;
         }
@@ -90,6 +94,7 @@ public final class DirectoryFreshness {
     void review() {
         retired = flusher.signer().keyCertificate().rank() < Math.max(knownKeyFloor,
                 loop.directory.keyFloor(loop.self()));
+        outvoted = shards.host.oldCopies.isOutvoted(shards.all());
         enrolledUnawares = skipsAKey(flusher.signer().keyCertificate().rank());
         if (!shards.anyRecovered() && starting != null) {
             boolean level = shards.all().isEmpty() && hasPeers() && !isBehindPeers();
@@ -138,7 +143,7 @@ public final class DirectoryFreshness {
             List<Integer> members = loop.directory.topology().placement(shard.id).current();
             return members.stream().filter(level::test).count() >= Shards.majority(members.size());
         }
-        return shard.replica.isMajority(level) && !shards.host.oldCopies.isOutvoted(shard.replica);
+        return shard.replica.isMajority(level);
     }
 
     /**

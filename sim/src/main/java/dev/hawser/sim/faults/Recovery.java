@@ -33,7 +33,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ public final class Recovery {
     private final Runnable vouch;
     private int probes;
 
-    /** {@code vouch} is run while a shard needs everyone, and has a removed or misled member. */
+    /** {@code vouch} is run while a shard needs everyone, and has a removed member. */
     public Recovery(World world, Operator operator, Runnable vouch) {
         this.world = world;
         this.operator = operator;
@@ -140,7 +139,7 @@ public final class Recovery {
                 throw new Violation("progress", found);
             }
             List.copyOf(world.machines()).forEach(this::tend);
-            if (world.scheduler.now() >= vouchAt && (hasRemovedMember() || lacksAMajorityAfterAForgery())) {
+            if (world.scheduler.now() >= vouchAt && hasRemovedMember()) {
                 vouchAt = world.scheduler.now() + VOUCH_AFTER;
                 vouch.run();
             }
@@ -169,20 +168,6 @@ public final class Recovery {
         Topology topology = world.history.directory().topology();
         return topology.nodes().stream()
                 .anyMatch(node -> node.removed() && !topology.hostedShards(node.id()).isEmpty());
-    }
-
-    /** A misled member must mend by itself unless so many others have restarted that, with it, they are half. */
-    private boolean lacksAMajorityAfterAForgery() {
-        return IntStream.range(0, world.shape.shards()).anyMatch(shard -> {
-            List<Boot> holders = world.network.running().stream().filter(boot -> boot.engine().replica(shard) != null
-                    && world.history.configuration(shard).voters().contains(boot.node())).toList();
-            Predicate<Boot> misled = boot -> world.history.isExcused(boot, replica(boot, shard).log().committed());
-            long counting = holders.stream().filter(misled.negate())
-                    .filter(boot -> replica(boot, shard).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)
-                    .count();
-            return holders.stream().anyMatch(misled)
-                    && 2 * counting <= world.history.configuration(shard).voters().size();
-        });
     }
 
     private List<Boot> members(int shard) {

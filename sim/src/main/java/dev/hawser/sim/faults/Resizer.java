@@ -1,13 +1,16 @@
 package dev.hawser.sim.faults;
 
 import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -65,6 +68,7 @@ public final class Resizer {
         clients.stop();
         await(() -> recovery.unsettled() == null);
         clients.resume(40 * MILLI);
+        replaceALeaderInMidCopy(dice.nextInt(world.shape.shards()));
         starveFor(6 * SECOND, () -> {
             int shard = dice.nextInt(world.shape.shards());
             if (operator.isIdle() && world.history.configuration(shard).generation() == world.history.directory()
@@ -72,6 +76,32 @@ public final class Resizer {
                 resize(shard, world.history.configuration(shard).voters().size() < NODES ? NODES : dice.among(2, 3));
             }
         });
+    }
+
+    /** Nothing commits for a while. One member takes the first entries as they come, and another copies more of them later. */
+    private void replaceALeaderInMidCopy(int shard) {
+        Boot leader = world.network.running().stream().filter(boot -> boot.leads(shard)).findFirst().orElseThrow();
+        List<Machine> others = dice
+                .shuffled(world.machines().stream().filter(each -> !each.equals(leader.machine)).toList());
+        Set<Integer> fed = new HashSet<>();
+        Runnable end = world.network.filter((_, to, message) -> carriesEntries(message)
+                ? fed.contains(to)
+                : !(message instanceof Message.Ack ack) || (ack.resendAfter() >= 0 && to == leader.node()));
+        for (Machine member : others.subList(0, 2)) {
+            fed.clear();
+            fed.add(member.node);
+            IntStream.range(0, dice.nextInt(1, 12)).forEach(_ -> clients.burst(leader));
+            world.scheduler.run(dice.nextLong(600 * MILLI));
+        }
+        List<Machine> gone = List.of(leader.machine, others.get(1));
+        gone.forEach(Machine::kill);
+        end.run();
+        world.scheduler.run(dice.nextLong(2 * SECOND));
+        gone.forEach(Machine::start);
+    }
+
+    private static boolean carriesEntries(Message message) {
+        return message instanceof Message.Append || message instanceof Message.Copy;
     }
 
     private Runnable copy(Machine machine) {
@@ -86,7 +116,7 @@ public final class Resizer {
     private void starveFor(long nanos, Runnable meanwhile) {
         for (long end = world.scheduler.now() + nanos; world.scheduler.now() < end;) {
             Machine machine = dice.pick(world.machines());
-            starve(machine, message -> message instanceof Message.Append || message instanceof Message.Copy);
+            starve(machine, Resizer::carriesEntries);
             starve(machine, message -> message instanceof Message.CheckpointMessage
                     || (message instanceof Message.Ack ack && ack.echo() == 0));
             if (dice.oneIn(4)) {

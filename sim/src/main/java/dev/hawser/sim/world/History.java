@@ -61,6 +61,8 @@ public final class History {
         }
     }
 
+    private record Exposure(Machine machine, int shard) {}
+
     private final World world;
     private final Map<Hash, Fact> facts = new HashMap<>();
     private final List<List<Fact>> logs = new ArrayList<>();
@@ -68,7 +70,7 @@ public final class History {
     private final Set<Hash> forgeries = new HashSet<>();
     /** Forgeries that each machine cannot be blamed for committing, and the keys that it was shown with them. */
     private final Map<Machine, Set<Hash>> excused = new HashMap<>();
-    private final Map<Machine, Set<Peer>> exposures = new HashMap<>();
+    private final Map<Exposure, Set<Peer>> exposures = new HashMap<>();
     private Directory directory;
     private boolean acceptedLoss;
 
@@ -139,7 +141,7 @@ public final class History {
         if (!incomplete.isEmpty()) {
             // The acks of these keys also count for the forgeries before it.
             excused.computeIfAbsent(at, _ -> new HashSet<>()).addAll(forgeries);
-            exposures.computeIfAbsent(at, _ -> new HashSet<>()).addAll(incomplete);
+            exposures.computeIfAbsent(new Exposure(at, forged.shard()), _ -> new HashSet<>()).addAll(incomplete);
         }
     }
 
@@ -148,9 +150,15 @@ public final class History {
         return excused.getOrDefault(boot.machine, Set.of()).contains(position.hash());
     }
 
-    /** Whether the process has yet to hear that such a key is retired. Nothing is promised of its answers until then. */
-    boolean mayBeMisled(Boot boot) {
-        return exposures.getOrDefault(boot.machine, Set.of()).stream()
+    /** Nothing is promised of a request's answer while its shard, or the directory, may be misled there. */
+    boolean mayBeMisled(Boot boot, Request request) {
+        Integer shard = request instanceof Request.Streams listing ? (Integer) listing.shard() : shardOf(request);
+        return mayBeMisled(boot, DIRECTORY) || (shard != null && mayBeMisled(boot, shard));
+    }
+
+    /** Whether the process has yet to hear that a key which was shown with a forgery of that shard is retired. */
+    private boolean mayBeMisled(Boot boot, int shard) {
+        return exposures.getOrDefault(new Exposure(boot.machine, shard), Set.of()).stream()
                 .anyMatch(key -> !boot.engine().directory().isRetired(key.node(), key.keyRank()));
     }
 
@@ -236,7 +244,8 @@ public final class History {
     /** Records that a replica has committed {@code log} through {@code index}. */
     void commit(Boot boot, List<Fact> log, int index) {
         Fact last = log.get(index - 1);
-        if (!isCommitted(last) && mayBeMisled(boot) && isExcused(boot, log.getLast().entry.position())) {
+        if (!isCommitted(last) && mayBeMisled(boot, last.entry.shard())
+                && isExcused(boot, log.getLast().entry.position())) {
             // The acks of a forgery also count for the true entries before it, which a later leader may have replaced.
             excused.computeIfAbsent(boot.machine, _ -> new HashSet<>()).add(last.entry.hash());
         }

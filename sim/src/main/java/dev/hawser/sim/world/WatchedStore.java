@@ -148,6 +148,9 @@ public final class WatchedStore implements Store {
         Shadow shadow = shadow(batch.shard());
         int kept = (int) batch.first().index() - 1;
         if (kept < shadow.log.size()) {
+            if (shadow.log.get(kept).entry.hash().equals(batch.first().hash())) {
+                world.reach(Landmark.RUN_SPLIT, boot);
+            }
             shadow.log.subList(kept, shadow.log.size()).clear();
             shadow.synced = Math.min(shadow.synced, kept);
             shadow.cuts++;

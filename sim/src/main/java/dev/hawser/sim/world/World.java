@@ -163,12 +163,12 @@ public final class World {
         tell(watcher -> watcher.asked(call));
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
                 .open(request instanceof Request.Append append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
-        boolean excused = history.mayBeMisled(boot);
+        boolean excused = history.mayBeMisled(boot, request);
         boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             reservation.close();
             call.answer(reply);
-            if (!excused && !history.mayBeMisled(boot)) {
+            if (!excused && !history.mayBeMisled(boot, request)) {
                 tell(watcher -> watcher.answered(call, reply));
                 scheduler.after(shape.linkNanos(), () -> then.accept(reply));
             }

@@ -64,12 +64,14 @@ class GivingWayTest {
         });
     }
 
-    @Test
-    void aMinorityOfWitnessesUnseatsNobody() {
+    /** The others have found the port answering, or have yet to try it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMinorityOfWitnessesUnseatsNobody(boolean othersHaveTried) {
         Stage.play(s -> {
-            block(s);
-            // Until their findings have arrived, the others are no witnesses.
-            s.run(SECOND);
+            if (othersHaveTried) {
+                block(s);
+            }
             find(s.b, s.a, ProbeResult.SILENT);
             find(s.c, s.a, ProbeResult.SILENT);
             assertNoElection(s);

@@ -12,6 +12,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,23 @@ class LongTailsTest {
             s.until("every shard takes appends", () -> IntStream.range(0, shards)
                     .allMatch(shard -> Stream.of(s.a, s.b, s.c)
                             .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
+        });
+    }
+
+    /** One such backlog is larger than the whole ration. */
+    @Test
+    void k15ABacklogThatCannotBeProvedOrSpilledStallsItsShard() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.isolate(s.b, s.c);
+            s.run(3 * SECOND);
+            commit(s, s.key, Stage.TENANT, 800, 17_000);
+            s.d.kill();
+            s.e.kill();
+            s.run(3 * SECOND);
+            s.network.heal();
+            KnownBug.shows("the shard takes appends", () -> s.until("the shard takes appends",
+                    () -> Stream.of(s.a, s.b, s.c).anyMatch(node -> s.replica(node).takesProposals())));
+            assertTrue(s.b.boot().alarms().stream().anyMatch(alarm -> alarm.contains("uncommitted entries")));
         });
     }
 

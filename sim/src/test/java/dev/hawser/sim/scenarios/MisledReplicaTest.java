@@ -232,6 +232,19 @@ class MisledReplicaTest {
         });
     }
 
+    /** The others have yet to commit as far as the forgery, and cannot without E. */
+    @Test
+    void aShardNeedsNoVouchThoughTheOthersHaveRestarted() {
+        Stage.play(s -> {
+            String token = misleadAfterTwoRotations(s, 20);
+            for (Machine node : List.of(s.a, s.b, s.c, s.d)) {
+                node.kill();
+            }
+            s.nodes.forEach(Machine::start);
+            assertMendsItself(s, token);
+        });
+    }
+
     /** A's own entries are under the stolen key, which E rightly accuses if they arrive before the news. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

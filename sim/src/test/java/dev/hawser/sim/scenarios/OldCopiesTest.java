@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
@@ -54,6 +55,31 @@ class OldCopiesTest {
             s.c.start();
             s.a.start();
             s.commit();
+        });
+    }
+
+    /** Until then it is a cluster of its own, which no rule can prevent. */
+    @Test
+    void aCopyThatHasGoneOnAloneStopsOnceItHearsItsPeers() {
+        Stage.play(Shape.plain(5, 1, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a));
+            s.recover();
+            s.run(SECOND);
+            Runnable putBack = s.a.copyWithBundle();
+            s.operator.move(DIRECTORY, Stage.ids(s.b, s.c, s.a));
+            s.moveAndWait(s.b, s.c, s.a);
+            s.recover();
+
+            s.endChecks();
+            s.isolate(s.a);
+            putBack.run();
+            s.a.start();
+            s.read(s.a, null);
+            s.network.heal();
+            s.run(3 * SECOND);
+            Stage.assertRefused(s.ask(s.a, s.newRead(null)), ErrorCode.UNAVAILABLE);
+            Stage.assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE);
+            s.endsDown();
         });
     }
 

@@ -27,6 +27,7 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +109,8 @@ class PinnedDirectoryTest {
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
             assertRefused(s.ask(s.e, new Request.Confirm(0)), ErrorCode.UNAVAILABLE);
             assertTrue(s.e.boot().alarms().getFirst().contains("different histories of the directory"));
+            KnownBug.shows("E has the true directory", () -> s.until("E has the true directory",
+                    () -> s.e.boot().engine().directory().position().equals(s.world.history.directory().position())));
             s.e.wipe();
             s.e.start();
         });

@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.scenarios.TrimmingTest.assertNothingIsTrimmed;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +16,7 @@ import dev.hawser.api.StreamHead;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
@@ -552,6 +554,18 @@ class TrimmingTest {
 
     static boolean isFull(Machine machine) {
         return machine.boot().store().health() == Store.Health.FULL;
+    }
+
+    @Test
+    void k15ANewReplicaOfATrimmedShardWaitsForTheStore() {
+        play(s -> {
+            trimAll(s, 5);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            s.c.wipe();
+            s.c.start();
+            KnownBug.shows("C has its shard again",
+                    () -> s.until("C has its shard again", () -> s.replica(s.c) != null && s.replica(s.c).answers()));
+        });
     }
 
     @Test

@@ -1,0 +1,22 @@
+# K3: what retired keys leave behind at a node that had not heard
+
+- **Found by.** The simulator's thief, and a model's review. The row has three parts.
+
+## A shard waited for a vouch: fixed
+
+- **How it showed.** With the simulator's vouch taken away, 6 of the first 600 thief seeds never recovered.
+- **Cause.** The misled member could not ack the leader's entries, and did not stand aside, since it still counted. The others had restarted, so they could commit nothing without it, and so could not
+  sign the proof that would make it drop its log.
+- **Fix.** A replica in doubt, whose leader has another entry in the place of a committed one, gives up its seat (`LogAudit`). That is always safe. Everyone then elects, it stands aside, and the proof follows.
+- **Tests.** `MisledReplicaTest.aShardNeedsNoVouchThoughTheOthersHaveRestarted`. The same 600 seeds pass with no vouch.
+- **Cost.** None without a forgery.
+
+## A false directory is not replaced: open
+
+The node stops serving, an alarm names it, and emptying its data folder mends it. No code was tried. A repair would have to take back stored deltas, the base and the pin on the word of heartbeats, which the same
+retired keys can send to an honest node. `PinnedDirectoryTest.aNodeWithAFalseCopyStopsServingAndAnEmptyDiskMendsIt` shows it, as a known bug. Until it hears, such a node can be misled, which is
+why the retirement stays incomplete and names it.
+
+## Voters of 48d06e0 can elect a forged tail: cannot be fixed
+
+The rule is in the voter, and that build is released. The candidate may be of the same build. Such nodes cannot run once the level has risen.
