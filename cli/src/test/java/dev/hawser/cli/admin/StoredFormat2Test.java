@@ -1,9 +1,14 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.cli.cluster.Ports;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** The cluster that the first release of format 2 stored. */
 class StoredFormat2Test extends StoredClusterTest {
@@ -28,5 +33,18 @@ class StoredFormat2Test extends StoredClusterTest {
         cluster.start(NODES);
         cluster.awaitAtRest();
         assertAllNumbersAt(NODES);
+    }
+
+    /** The earlier release refuses a setting that it does not know, and the node may yet go back to it. */
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aNodeThatIsAddedAtTheFirstLevelHasNoNewerSetting() throws Exception {
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+        cluster.ok("keys rotate --all --https-names front.example.net");
+        cluster.ok("node add --host 127.0.0.1 --zone z --port " + Ports.freeBase(1) + " --out " + cluster.bundle(5));
+        assertFalse(Files.readString(cluster.bundle(5).resolve("node.conf")).contains("https-names"));
+        cluster.start(5);
+        assertTrue(cluster.running(5).keys().names("front.example.net"));
     }
 }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,10 +56,14 @@ public record Bundle(Path folder) {
      */
     public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable LogPosition pin,
             Authority authority, NodeSpec node, Map<String, String> settings) throws IOException {
+        Map<String, String> lines = new HashMap<>(settings);
+        if (pin == null) {
+            // The node may yet go back to a release that refuses this line. Its certificate has the names all the same.
+            lines.remove(HttpsSettings.NAMES);
+        }
         return create(folder, genesis.cluster(), genesis.encode(), topology, pin,
                 FirstKeys.issue(genesis.cluster(), authority, node, firstEpoch(genesis, topology, authority), settings),
-                node,
-                settings);
+                node, lines);
     }
 
     /** A restore leaves no founding node, and retires the low epochs of every id, also of one that is not yet used. */
