@@ -88,6 +88,8 @@ final class ClusterDiagnosis {
                 "Start it, or run `hawser node remove %s`.");
         about(nodes(node -> status.state(node.id()).equals("drained")), Level.NOTE, "Drained: %s.",
                 "Run `hawser node remove %1$s`, or `hawser node restore %1$s` to use it again.");
+        about(nodes(node -> status.isStuck(node.id())), Level.WARNING, "The disk or the engine has stopped on %s.",
+                "If that lasts, check the disk and restart the node.");
         about(status.damaged(), Level.WARNING, "Mending a damaged log, and not counted as a copy until then: %s.",
                 "Keep the other members running, and check the disk.");
         about(nodes(node -> status.state(node.id()).equals("catching_up")), Level.NOTE, "Catching up: %s.", "");

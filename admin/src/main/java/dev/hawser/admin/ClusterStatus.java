@@ -81,6 +81,11 @@ public final class ClusterStatus {
                 .limit(2).min(Comparator.naturalOrder()).orElse(Build.FIRST_LEVEL);
     }
 
+    boolean isStuck(int node) {
+        NodeStatus report = reports.get(node);
+        return report != null && report.fitness() != null && report.fitness().isStuck();
+    }
+
     boolean hasFullDisk(int node) {
         NodeStatus report = reports.get(node);
         return report != null && report.diskFull();

@@ -16,6 +16,11 @@ public record NodeFitness(String grade, String reason, int roomPercent, long han
         return grade.equals("preferred") || grade.equals("may_lead");
     }
 
+    /** Whether its engine or its disk has stopped, though it answers. */
+    boolean isStuck() {
+        return grade.equals("down");
+    }
+
     void write(WireWriter out) {
         out.string(grade).string(reason).u8(roomPercent).number(handOversTaken);
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sparing {
     /** Why a member cannot be counted on. */
     private enum Doubt {
-        BEHIND("down or catching up"), DAMAGED("damaged"), FULL("disk full"), CUT_OFF("cut off");
+        BEHIND("down or catching up"), STUCK("stuck"), DAMAGED("damaged"), FULL("disk full"), CUT_OFF("cut off");
 
         private final String words;
 
@@ -72,7 +72,8 @@ public final class Sparing {
 
     /** Whether a member that is missed runs, and may count in a moment, as after its start or a change of keys. */
     public boolean mayPass() {
-        return Stream.of(Doubt.BEHIND, Doubt.CUT_OFF).flatMap(doubt -> doubts.getOrDefault(doubt, Set.of()).stream())
+        return Stream.of(Doubt.BEHIND, Doubt.STUCK, Doubt.CUT_OFF)
+                .flatMap(doubt -> doubts.getOrDefault(doubt, Set.of()).stream())
                 .anyMatch(status.reports()::containsKey);
     }
 
@@ -112,6 +113,9 @@ public final class Sparing {
         }
         if (report.keyRank() < status.topology().node(node).keyFloor()) {
             return Doubt.CUT_OFF;
+        }
+        if (status.isStuck(node)) {
+            return Doubt.STUCK;
         }
         if (report.damaged()) {
             return Doubt.DAMAGED;

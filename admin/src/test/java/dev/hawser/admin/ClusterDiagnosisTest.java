@@ -40,6 +40,7 @@ class ClusterDiagnosisTest {
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
+    private final Set<Integer> stuck = new HashSet<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final Set<Integer> backfilling = new HashSet<>();
     /** Running, and out of the reach of clients. */
@@ -82,7 +83,8 @@ class ClusterDiagnosisTest {
                             .filter(peer -> down.contains(peer) || cutOff.contains(peer) != cutOff.contains(node.id()))
                             .toList(),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
-                    new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0),
+                    new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
+                    new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
@@ -203,6 +205,14 @@ class ClusterDiagnosisTest {
                 : new ReplicaStatus(0, was.leader(), was.term(), was.recoveryStatus(), was.writable(),
                         was.configuration(), 60_000, 60_000));
         assertEquals(List.of(0), status.shardsNeeding(Set.of(3)));
+    }
+
+    @Test
+    void aNodeWhoseDiskHangsIsAWarningAndIsNotCountedOn() {
+        stuck.addAll(List.of(4, 5));
+        assertEquals("without node 3, the directory and shards 0-7 would have no recovered majority (stuck: nodes 4-5)",
+                Sparing.ofStop(status(), Set.of(3)).describe());
+        assertEquals(List.of(Finding.Level.WARNING), status().findings().stream().map(Finding::level).toList());
     }
 
     @Test

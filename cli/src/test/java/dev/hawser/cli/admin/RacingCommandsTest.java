@@ -61,7 +61,7 @@ class RacingCommandsTest {
     void aRemovalBehindADrainIsRefused() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 2, Map.of())) {
             var drain = before(cluster, "remove node 1", () -> cluster.run("node drain 3 --no-wait"));
-            cluster.refused("node remove 1", "would have no recovered majority");
+            cluster.refused("node remove 1 --timeout 20", "would have no recovered majority");
             assertEquals(0, drain.get().exit());
             cluster.awaitAtRest();
             assertEquals("[1,2]",
