@@ -123,10 +123,12 @@ public final class Provisioning {
         List<Change> changes = creation(tenant, key);
         Outcome outcome = accepted(order(client, evidence, number, changes));
         // The outcome may be of an earlier call's order, which had another key.
-        return new NewTenant(tenant.name(), shards(outcome.firstShard(), tenant),
+        NewTenant made = new NewTenant(tenant.name(), shards(outcome.firstShard(), tenant),
                 outcome.summary().endsWith(changes.getLast().summary())
                         ? key.text(outcome.index())
                         : createCredential(Access.READ_WRITE, List.of(tenant.name()), "").key());
+        awaitProof(made);
+        return made;
     }
 
     public List<NewTenant> createTenants(List<TenantSpec> tenants) throws InterruptedException {
@@ -165,7 +167,20 @@ public final class Provisioning {
                     new NewTenant(batch.get(i).name(), shards(first, batch.get(i)), keys.get(i).text(outcome.index())));
             first += batch.get(i).width();
         }
+        awaitProof(made.getLast());
         return made;
+    }
+
+    /**
+     * A client uses a tenant only once the directory has signed a state that holds it, which follows the order. Without this
+     * wait, an outage that began after the creation had returned could keep clients from it.
+     */
+    private void awaitProof(NewTenant made) {
+        try {
+            client.withKey(made.key()).locate(made.tenant());
+        } catch (HawserException outage) {
+            // The tenant exists, and its key is stored nowhere else.
+        }
     }
 
     private static List<Change> creation(TenantSpec tenant, BearerKey key) {

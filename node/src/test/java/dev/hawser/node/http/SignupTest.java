@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.Provisioning;
 import dev.hawser.directory.Build;
@@ -46,6 +47,23 @@ class SignupTest {
             assertEquals("422 not_created",
                     cluster.post(3, cluster.key(Access.PROVISIONER), "/v1/tenants", body("acme", id)).problem());
             assertEquals("400 bad_request", cluster.post(3, signup, "/v1/tenants", body("new", "1")).problem());
+        }
+    }
+
+    @Test
+    void aNewTenantIsInTheSignedStateByTheTimeItsCreationReturns(@TempDir Path folder) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 3, 1)) {
+            Await.until("the level is raised", () -> cluster.nodes.nodes().stream()
+                    .allMatch(node -> node.engine().directory().level() >= Build.SECOND_LEVEL));
+            Provisioning signup = Provisioning.of(cluster.nodes.admin().withKey(cluster.key(Access.PROVISIONER)));
+            for (int i = 0; i < 20; i++) {
+                signup.createTenant("t" + i);
+                assertTrue(cluster.nodes.nodes().stream()
+                        .anyMatch(node -> node.engine().directory().newestPendingHead() == null
+                                && node.engine().directory().tenantCount() == cluster.nodes.nodes().stream()
+                                        .mapToInt(each -> each.engine().directory().tenantCount()).max()
+                                        .orElseThrow()));
+            }
         }
     }
 
