@@ -25,6 +25,7 @@ import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeEntry;
@@ -63,6 +64,9 @@ import java.util.stream.Stream;
 /** A node's side of {@link AdminClient}. A credential lets a caller look; only a signed order changes. */
 public final class AdminOperations {
     private static final int READMIT_BYTES = 1024;
+    /** About what a node keeps for a tenant or a credential, and for an order. */
+    private static final long ACCOUNT_HEAP_BYTES = 300;
+    private static final long ORDER_HEAP_BYTES = 600;
     /** A page of the directory's entries, which can end with the largest. */
     private static final int EXPOSURES_BYTES = 4 << 20;
     private static final long LONGEST_PAUSE_MILLIS = 512;
@@ -240,6 +244,11 @@ public final class AdminOperations {
         SignedCommand command;
         try {
             command = directory.openOrder(record);
+            if (DirectoryRecord.decode(record) instanceof DirectoryRecord.NamedOrder named
+                    && named.byAuthority() == null
+                    && directory.outcome(command.id()) == null) {
+                requireRoom(command);
+            }
         } catch (CommandRefusedException refusal) {
             // Only the leader refuses: any other node may not have heard of a new authority yet.
             boolean leads = engine.report().get().replicas().stream()
@@ -255,6 +264,16 @@ public final class AdminOperations {
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN,
                         "the order's signer lost its right before the order was committed")
                 : new Reply.Result(new byte[0]);
+    }
+
+    /** Every node keeps the directory in its heap, and would fail at each start. The leader's heap stands for them all. */
+    private void requireRoom(SignedCommand ofProvisioner) {
+        long accounts = (long) directory.tenantCount() + directory.credentials().size()
+                + ofProvisioner.changes().size();
+        long bytes = ACCOUNT_HEAP_BYTES * accounts + ORDER_HEAP_BYTES * directory.audit().size();
+        CommandRefusedException.require(bytes <= Runtime.getRuntime().maxMemory() / 2,
+                () -> "the directory would fill half of a node's heap, so it takes no more from provisioners;"
+                        + " an operator can give the nodes more memory");
     }
 
     /** Any holder of a client certificate can call this, so it is kept to small orders, one at a time. */
