@@ -9,7 +9,13 @@
   and names them all. An older era has gone on if it has an order that the newest lacks.
 - **Not chosen.** Choosing by term: the survivor of a recovery may be many terms behind. By time, unasked: a copy of the cluster may be written to last, so that is
   the operator's `--history newest`. A record that each recovery writes: a put-back runs no command, and old archives have none.
-- **Still unseen.** A recovery after which the shard archived nothing has only the old branch, so a restore brings back what was given up. Nothing flushed is lost by that.
+- **The first fix was incomplete,** as a model tester of the archive showed within the hour.
+  - A shard that took no event after the recovery archived nothing, so there was no fork to see, and the restore revived what had been given up. A new leader now lists the store's
+    newest certificate, and cuts a volume if that is past its own (`AbandonedArchiveTest`, and the planted `recovery-leaves-no-mark`).
+  - `--history newest` dated a branch by its last event or record, even one from before the fork. So a directory that took no order after a put-back lost to the abandoned one,
+    and the flushed events went with it. A branch with nothing dated of its own must now be named.
+  - A certificate by members that only the abandoned directory had seated was called damage.
+- **Still unseen.** A loss in the seconds between a recovery and that volume. The restore then has what was given up, and lacks nothing that was flushed.
 - **Test.** `ForkTest`, and `RestoreTest.anOrderThatTheOldClusterTookAfterARestoreIsASecondHistory`.
 - **Cost.** A restore after such a recovery needs `--history`. A full check reads every certificate. `--quick` lists them all, and reads them only if their count is not that of
-  one chain. Each older era's directory is replayed.
+  one chain. Each older era's directory is replayed. Each new leader lists once, and cuts one small volume while an abandoned branch is longer than its own.

@@ -3,6 +3,7 @@ package dev.hawser.restore;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
@@ -17,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param listed the greatest version that the catalog named when it was read
  * @param damage why it may end before what the catalog lists, or null
  * @param fork how it was chosen among others, or null if there are none
- * @param ordersLeft those that only the others have
+ * @param others those histories
  */
 public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta> deltas, long listed,
-        @Nullable String damage, @Nullable String fork, List<Id128> ordersLeft) {
+        @Nullable String damage, @Nullable String fork, List<Directory> others) {
+    /** Those that only the other histories have. */
+    List<Id128> ordersLeft() {
+        return others.stream().flatMap(other -> other.audit().stream()).map(Outcome::order)
+                .filter(order -> directory.outcome(order) == null).toList();
+    }
+
     /** Whether its end rests on keys that the operator's own files show as retired, and that it has in force. */
     public boolean signersRetired(Retirements known) {
         return signers().anyMatch(seal -> seal.signer().rank() < known.keyFloor(seal.node())

@@ -19,6 +19,10 @@ final class Chain {
         lowest = tip.statement();
     }
 
+    boolean holds(LogPosition position) {
+        return holds.test(position);
+    }
+
     boolean takes(ArchiveCertificate certificate) {
         ArchiveStatement next = certificate.statement();
         if (!next.base().equals(lowest.base()) && !next.base().equals(lowest.previous())) {

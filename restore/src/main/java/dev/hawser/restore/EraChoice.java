@@ -3,7 +3,6 @@ package dev.hawser.restore;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Directory;
-import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.crypto.Hash;
@@ -66,20 +65,29 @@ public final class EraChoice {
                 branches.stream().map(each -> branch(each, branches, choice.live())).toList());
         ArchivedDirectory taken = chosen.history();
         return new ArchivedDirectory(taken.catalog(), taken.directory(), taken.deltas(), taken.listed(), taken.damage(),
-                chosen.note(), branches.stream().flatMap(each -> each.directory().audit().stream()).map(Outcome::order)
-                        .filter(order -> taken.directory().outcome(order) == null).toList());
+                chosen.note(), others(taken, branches));
+    }
+
+    private static List<Directory> others(ArchivedDirectory one, List<ArchivedDirectory> all) {
+        return all.stream().map(ArchivedDirectory::directory).filter(other -> !other.equals(one.directory())).toList();
     }
 
     private static HistoryChoice.Branch<ArchivedDirectory> branch(ArchivedDirectory archived,
             List<ArchivedDirectory> all, HistoryChoice.@Nullable Live live) {
         Directory directory = archived.directory();
+        List<Directory> others = others(archived, all);
         long time = archived.deltas().stream().flatMap(delta -> delta.entries().stream())
-                .mapToLong(entry -> entry.body() instanceof EventBatch records ? records.timeMillis() : 0).max()
-                .orElse(0);
-        boolean doubted = all.stream().filter(other -> !other.directory().position().equals(directory.position()))
-                .anyMatch(other -> archived.signers().anyMatch(new Proofs(other.directory())::isRetired));
+                .filter(entry -> others.stream()
+                        .noneMatch(other -> entry.position().equals(other.position(entry.index()))))
+                .flatMap(entry -> entry.body() instanceof EventBatch records
+                        ? Stream.of(records.timeMillis())
+                        : Stream.empty())
+                .max(Long::compare).orElse(HistoryChoice.UNDATED);
+        boolean doubted = others.stream().anyMatch(other -> archived.signers().anyMatch(new Proofs(other)::isRetired));
         return new HistoryChoice.Branch<>(archived, directory.position(), time,
-                "last record of " + HistoryChoice.time(time) + ", last order: "
+                (time == HistoryChoice.UNDATED
+                        ? "no record since the fork"
+                        : "last record of " + HistoryChoice.time(time)) + ", last order: "
                         + (directory.audit().isEmpty() ? "none" : directory.audit().getLast().summary()),
                 doubted, live != null && live.directory().equals(directory.position(live.directory().index())));
     }

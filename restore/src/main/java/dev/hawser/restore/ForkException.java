@@ -7,7 +7,8 @@ public final class ForkException extends RestoreException {
     ForkException(String fork) {
         super("the archive has two histories, as after `node vouch --accept-loss`, a put-back or a copy of the cluster: "
                 + fork + ". Name the one that the cluster went on with, with --history NAME; --history "
-                + HistoryChoice.NEWEST + " takes the one written to last at every fork, unless retired keys signed it");
+                + HistoryChoice.NEWEST
+                + " takes the one written to last at every fork, if each branch has a time and no retired keys signed that one");
         this.fork = fork;
     }
 

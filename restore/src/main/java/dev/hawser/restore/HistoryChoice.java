@@ -20,7 +20,7 @@ public record HistoryChoice(@Nullable Integer era, List<String> named, @Nullable
     public static final HistoryChoice NONE = new HistoryChoice(null, List.of(), null);
     /** Stands for the branch that was written to last, by its leaders' clocks, wherever none is named. */
     public static final String NEWEST = "newest";
-    /** The time of a branch whose end is damaged. It may be the newest, or not. */
+    /** The time of a branch that has no event or record of its own, or is damaged. It may be the newest, or not. */
     static final long UNDATED = Long.MAX_VALUE;
 
     /** {@code archived} has, by shard, the last index that its newest certificate covers. */

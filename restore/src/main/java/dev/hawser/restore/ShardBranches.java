@@ -3,6 +3,7 @@ package dev.hawser.restore;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
@@ -59,14 +60,16 @@ final class ShardBranches {
                     || proven.stream().noneMatch(members -> hasRetired(members, each));
             List<Chain> outdated = chains.stream().filter(chain -> !stands.test(chain.tip)).toList();
             outdated.forEach(chain -> notes.accept("shard " + certificates.shard + " passes over "
-                    + branch(chain).describe() + ", since keys in force have signed a log that retires those"));
+                    + branch(chain, List.of()).describe()
+                    + ", since keys in force have signed a log that retires those"));
             chains = outdated.isEmpty() ? chains : chains(stands);
         }
         if (chains.size() < 2) {
             return chains.isEmpty() ? null : chains.getFirst().tip;
         }
+        List<Chain> all = chains;
         HistoryChoice.Chosen<Chain> chosen = choice.among("shard " + certificates.shard,
-                chains.stream().map(this::branch).toList());
+                all.stream().map(chain -> branch(chain, all)).toList());
         notes.accept(chosen.note());
         return chosen.history().tip;
     }
@@ -106,13 +109,16 @@ final class ShardBranches {
         return Fetch.unlessDamaged(() -> certificates.read(item), _ -> {});
     }
 
-    private HistoryChoice.Branch<Chain> branch(Chain chain) {
+    private HistoryChoice.Branch<Chain> branch(Chain chain, List<Chain> all) {
         Base base = certificates.soundBase(chain.tip);
-        long time = base == null ? HistoryChoice.UNDATED : base.totals().timeMillis();
-        return new HistoryChoice.Branch<>(chain, chain.tip.statement().end(), time,
-                base == null
-                        ? "damaged"
-                        : "last event of " + HistoryChoice.time(time) + ", " + base.totals().events() + " in all",
-                !certificates.isInForce(chain.tip), live.contains(chain));
+        Base.Totals totals = base == null ? Base.Totals.NONE : base.totals();
+        LogPosition event = base == null ? null : certificates.lastEvent(base);
+        boolean damaged = event == null && (base == null || totals.events() > 0);
+        boolean dated = event != null && all.stream().noneMatch(other -> !other.equals(chain) && other.holds(event));
+        String summary = dated ? "last event of " + HistoryChoice.time(totals.timeMillis()) : "no event since the fork";
+        return new HistoryChoice.Branch<>(chain, chain.tip.statement().end(),
+                dated ? totals.timeMillis() : HistoryChoice.UNDATED,
+                damaged ? "damaged" : summary + ", " + totals.events() + " in all", !certificates.isInForce(chain.tip),
+                live.contains(chain));
     }
 }

@@ -12,8 +12,11 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.wire.WireReader;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's certificates and bases, and checks them against an archived directory. */
@@ -41,7 +44,7 @@ final class ShardCertificates {
 
     /**
      * Null for one that a restore has lost, since an old node that hears of the era may publish once more. Null too for
-     * one whose signers a running cluster has seated since the directory was read.
+     * one whose signers a running cluster has seated since the directory was read, or that only another history of the directory has.
      */
     @Nullable
     ArchiveCertificate read(ObjectStore.Item item) {
@@ -51,7 +54,9 @@ final class ShardCertificates {
             WireReader.require(certificate.statement().shard() == shard && end.index() == Catalog.through(item)
                     && Catalog.mark(bytes).equals(Catalog.mark(item)), "it is not the certificate that its name says");
             if (proofs.check(certificate) != null) {
-                WireReader.require(archived.hasGrown(),
+                WireReader.require(
+                        archived.others().stream().anyMatch(other -> new Proofs(other).check(certificate) == null)
+                                || archived.hasGrown(),
                         "no majority of members that the archived directory knows has signed it");
                 return null;
             }
@@ -87,8 +92,22 @@ final class ShardCertificates {
     }
 
     LogPosition positionAt(Base base, long index) {
+        return Fetch.patiently(() -> log(base).slot(index).position());
+    }
+
+    /** Null if it has none, or if damage hides it. */
+    @Nullable
+    LogPosition lastEvent(Base base) {
+        return Fetch.unlessDamaged(() -> Fetch.<@Nullable LogPosition>patiently(
+                () -> LongStream.iterate(base.end().index(), index -> index > 0, index -> index - 1)
+                        .mapToObj(log(base)::entry).filter(entry -> entry.body() instanceof EventBatch).findFirst()
+                        .map(Entry::position).orElse(null)),
+                _ -> {});
+    }
+
+    private ArchivedLog log(Base base) {
         PageReader pages = new PageReader(shard, objects, PageReader.cacheForScans(1));
-        return Fetch.patiently(() -> new ArchivedLog(directory.cluster(), base, pages, pages).slot(index).position());
+        return new ArchivedLog(directory.cluster(), base, pages, pages);
     }
 
     /** Where damage hides whether the tip's log has an entry, that entry is taken to be of another history. */

@@ -107,6 +107,38 @@ class ForkTest {
     }
 
     @Test
+    void aBranchWithNothingDatedSinceTheForkIsNotTakenForTheOlder() {
+        Base shared = old.archive(0, null, 1).getLast();
+        LogPosition givenUp = old.archive(0, shared, 2).getLast().end();
+        old.elect();
+        old.quiet = true;
+        LogPosition kept = old.archive(0, shared, 1).getLast().end();
+        assertNames(givenUp, kept, () -> cut(naming(HistoryChoice.NEWEST), true));
+
+        long version = old.directory.version();
+        LogPosition ordered = orders(2);
+        old.putBack(version);
+        old.elect();
+        assertNames(ordered, old.directory.position(), () -> directory(naming(HistoryChoice.NEWEST)));
+    }
+
+    @Test
+    void whatMembersOfAnotherHistoryOfTheDirectorySignedIsNotDamage() {
+        Base shared = old.archive(0, null, 1).getLast();
+        long version = old.directory.version();
+        old.order(new Change.Place(0, 0, List.of(3, 2, 1)));
+        old.generation = 1;
+        old.archive(0, shared, 3);
+        old.putBack(version);
+        old.generation = 0;
+        orders(1);
+        LogPosition kept = old.archive(0, shared, 1).getLast().end();
+        Cut cut = cut(naming(HistoryChoice.NEWEST), true);
+        assertEquals(kept, cut.end());
+        assertNull(cut.damage());
+    }
+
+    @Test
     void aLostCertificateMakesNoFork() {
         List<Base> bases = old.archive(0, null, 5);
         store.hide(new Catalog(store, 0).certificates(0).toList().get(2).name()::equals);

@@ -65,6 +65,10 @@ final class OldCluster {
     Directory directory = new Directory(genesis);
     /** The epoch of the keys that sign. */
     int keyEpoch = 1;
+    /** Of the members that sign certificates. */
+    int generation;
+    /** Whether volumes have only their control entries. */
+    boolean quiet;
     /** Each event and record is dated a second after the last. */
     private long clock;
 
@@ -131,6 +135,11 @@ final class OldCluster {
         packs = new DirectoryPacks(catalog);
     }
 
+    /** The directory gains a control entry. */
+    void elect() {
+        commit(control(Shards.DIRECTORY));
+    }
+
     void retireKeys() {
         order(NODES.stream().map(node -> new Change.RetireKeys(node, KeyRank.of(0, keyEpoch + 1)))
                 .toArray(Change[]::new));
@@ -178,7 +187,7 @@ final class OldCluster {
                     new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
                             List.of(Event.binary("e" + control.index(), "", new byte[9])))));
             Volume volume = new Volume();
-            for (Entry entry : List.of(control, event)) {
+            for (Entry entry : quiet ? List.of(control) : List.of(control, event)) {
                 volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
             }
             long attempt = random.nextLong();
@@ -189,7 +198,8 @@ final class OldCluster {
             while (base == null) {
                 base = builder.step();
             }
-            ArchiveStatement statement = new ArchiveStatement(shard, 0, base.previous(), base.end(), base.digest());
+            ArchiveStatement statement = new ArchiveStatement(shard, generation, base.previous(), base.end(),
+                    base.digest());
             catalog.put(new ArchiveCertificate(statement, seals(statement.digest(cluster))), random);
             bases.add(base);
         }

@@ -216,6 +216,12 @@ public final class Archiver {
                 backlog.published = base;
                 backlog.readsAgain &= !forFlush;
             });
+        } else if (!backlog.hasListed) {
+            long archived = through(newest);
+            run(shard, backlog, () -> publisher.listsPast(shard.id, archived), overtaken -> {
+                backlog.hasListed = true;
+                backlog.overtakenAt = overtaken ? archived : -1;
+            });
         } else if (!hasLooked(shard, backlog, newest)) {
             lookOn(shard, backlog);
         } else if (isDue(shard, backlog, newest) && backlog.proposal == null
@@ -223,6 +229,10 @@ public final class Archiver {
             cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest,
                     shard.committed(), volumeBytes(), backlog.nameIsSpoilt));
         }
+    }
+
+    private static long through(@Nullable ArchiveCertificate certificate) {
+        return certificate == null ? 0 : certificate.through();
     }
 
     private static boolean isPublished(Unarchived backlog, ArchiveCertificate newest) {
@@ -272,7 +282,7 @@ public final class Archiver {
     /** Whether it is known if an event follows the newest certificate. */
     private static boolean hasLooked(HostedShard shard, Unarchived backlog, @Nullable ArchiveCertificate newest) {
         Unarchived.Look look = backlog.look;
-        return look.after() == (newest == null ? 0 : newest.through())
+        return look.after() == through(newest)
                 && (look.hasEvent() || look.through() >= shard.committed());
     }
 
@@ -309,8 +319,11 @@ public final class Archiver {
     /** Also ends the flushes that wait for nothing. */
     private boolean isDue(HostedShard shard, Unarchived backlog, @Nullable ArchiveCertificate newest) {
         // A restore can tell a thief's certificate from ours only by a later one whose keys are in force.
-        boolean stale = newest != null && (newest.statement().generation() < loop.directory.settledGeneration(shard.id)
-                || newest.seals().stream().anyMatch(proofs::isRetired));
+        boolean retired = newest != null
+                && (newest.statement().generation() < loop.directory.settledGeneration(shard.id)
+                        || newest.seals().stream().anyMatch(proofs::isRetired));
+        // Nor can it tell that a recovery gave up what the store has, until there is a volume of the log that went on.
+        boolean stale = retired || backlog.overtakenAt == through(newest);
         backlog.flushes
                 .removeIf(flush -> !stale && flush.index() <= backlog.look.through() && flush.done().complete(null));
         if (!stale && !backlog.look.hasEvent()) {

@@ -57,6 +57,10 @@ final class Unarchived {
     Base published;
     /** Whether a flush has come since then. */
     boolean readsAgain;
+    /** Whether this leader has asked the store for certificates that its log lacks. */
+    boolean hasListed;
+    /** If there were any, the index that was then archived. Otherwise -1. */
+    long overtakenAt = -1;
     boolean isLooking;
     /** Whether an upload since the newest certificate has not read back. */
     boolean nameIsSpoilt;

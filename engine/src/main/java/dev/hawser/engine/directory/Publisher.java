@@ -71,6 +71,11 @@ public final class Publisher {
         return catalog;
     }
 
+    /** Whether the store lists a certificate of a shard past an index. It waits for the store. */
+    public boolean listsPast(int shard, long index) {
+        return catalog().certificates(shard).limit(1).anyMatch(newest -> Catalog.through(newest) > index);
+    }
+
     /** The archive must have been set. */
     public Rereading reread() {
         return new Rereading();

@@ -1,0 +1,62 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Retirements;
+import dev.hawser.protocol.Shards;
+import dev.hawser.restore.CutFinder;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.ForkException;
+import dev.hawser.restore.HistoryChoice;
+import dev.hawser.sim.checks.Check;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A recovery gives up entries that the archive has. */
+class AbandonedArchiveTest {
+    @Test
+    void aShardThatStaysQuietStillShowsTheArchiveWhereItWentOn() {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            s.commit();
+            archivist.flushAll();
+            s.settle();
+            long end = s.last(s.c).index();
+            s.c.kill();
+            IntStream.range(0, 20).forEach(_ -> s.commit(s.a));
+            archivist.flushAll();
+
+            s.nodes.forEach(Machine::kill);
+            s.world.history.acceptLoss(0, end);
+            // The lost terms are used again.
+            s.endChecks();
+            Check.installAll(s.world);
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot(), true));
+            archivist.flushAll();
+
+            CutFinder finder = new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE),
+                    Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
+            assertTrue(
+                    assertThrows(ForkException.class, () -> finder.find(0)).fork().contains("no event since the fork"));
+
+            // Each leader cuts one volume for that, so they must first settle.
+            s.run(20 * SECOND);
+            int objects = s.world.archive.listAll("shards/", "").size();
+            s.run(10 * SECOND);
+            assertEquals(objects, s.world.archive.listAll("shards/", "").size());
+        });
+    }
+}
