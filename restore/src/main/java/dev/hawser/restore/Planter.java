@@ -1,9 +1,6 @@
 package dev.hawser.restore;
 
-import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -19,17 +16,18 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 
-/** Writes a {@link Seed} to a store, with each shard's heads from the archive. The store's work runs on this thread. */
+/**
+ * Writes a {@link Seed} to a store, whose work runs on this thread. The running node fetches each shard's heads, since only it can
+ * learn where the archive is by then.
+ */
 final class Planter {
     private static final long BACKLOG_BYTES = 8 << 20;
 
     private final Hash cluster;
-    private final ObjectStore objects;
     private final Queue<Runnable> storeTasks = new ArrayDeque<>();
 
-    Planter(Hash cluster, ObjectStore objects) {
+    Planter(Hash cluster) {
         this.cluster = cluster;
-        this.objects = objects;
     }
 
     /** Writes become durable in order, so a second try goes on from where each log ends. */
@@ -58,10 +56,6 @@ final class Planter {
         Cut.Certified certified = replica.base();
         if (certified != null && next <= certified.base().end().index()) {
             Base base = certified.base();
-            ShardObjects archived = new ShardObjects(objects, cluster, shard);
-            for (PageRef heads : base.kept()) {
-                store.trims().keep(shard, heads.object(), Fetch.patiently(() -> archived.page(heads)));
-            }
             store.rebase(new StoredBase(certified.certificate(), base, base.end()));
             next = base.end().index() + 1;
         }

@@ -1,6 +1,5 @@
 package dev.hawser.restore;
 
-import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
@@ -30,9 +29,8 @@ public record Seed(ArchiveLocation archive, List<Delta> deltas, List<Replica> re
     private static final int MANY = Integer.MAX_VALUE;
 
     /** Makes it durable on a disk that no engine has used, and closes the disk. After a failure, do it again. */
-    public void plant(Disk disk, Hash cluster, int node, StoreSettings settings, ObjectStore objects)
-            throws IOException {
-        new Planter(cluster, objects).plant(this, disk, node, settings);
+    public void plant(Disk disk, Hash cluster, int node, StoreSettings settings) throws IOException {
+        new Planter(cluster).plant(this, disk, node, settings);
     }
 
     public byte[] encode() {

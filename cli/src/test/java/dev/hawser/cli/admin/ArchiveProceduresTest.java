@@ -70,6 +70,11 @@ class ArchiveProceduresTest {
             append(restored, '4');
             restored.ok("archive flush --timeout 60");
             if (oneIsDown) {
+                Path third = dir.resolve("third");
+                Vaults.copy(second, third);
+                restored.ok("archive set " + third);
+                Vaults.copy(second, third);
+                Files.move(second, dir.resolve("given up"));
                 restored.start(4);
             }
             restored.awaitSaying("is healthy");

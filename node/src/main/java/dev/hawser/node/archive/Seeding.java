@@ -1,13 +1,10 @@
 package dev.hawser.node.archive;
 
-import dev.hawser.archive.store.ObjectStore;
-import dev.hawser.archive.store.StoreException;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.restore.Seed;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.FileDisk;
-import dev.hawser.stores.Stores;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,16 +24,10 @@ public final class Seeding {
         try {
             Seed seed = Seed.decode(config.cluster(), Files.readAllBytes(file));
             log.accept("restoring " + seed.replicas().size() + " replicas from " + seed.archive());
-            try (ObjectStore archive = Stores.open(seed.archive(), config.cluster(),
-                    new ArchiveCredentials(config.bundle().archiveCredentials()))) {
-                seed.plant(FileDisk.open(config.data(), _ -> {}), config.cluster(), config.node(),
-                        StoreSettings.forMemory(config.memoryBytes() / 2), archive);
-            }
+            seed.plant(FileDisk.open(config.data(), _ -> {}), config.cluster(), config.node(),
+                    StoreSettings.forMemory(config.memoryBytes() / 2));
         } catch (MalformedException e) {
             throw new IOException(file + " cannot be read: " + e.getMessage() + "; copy the bundle again", e);
-        } catch (StoreException e) {
-            throw new IOException("this node's restore has stopped, and goes on at its next start: " + e.getMessage(),
-                    e);
         }
         PrivateFiles.delete(file);
     }

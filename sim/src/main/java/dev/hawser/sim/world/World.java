@@ -126,8 +126,7 @@ public final class World {
                     .forEach(each -> machine.knownFloors.put(each.id(), each.keyFloor()));
             try {
                 Seed.decode(cluster(), restored.seed(node.id()).encode()).plant(machine.disk.mount(), cluster(),
-                        node.id(),
-                        StoreSettings.TINY, archive);
+                        node.id(), StoreSettings.TINY);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
