@@ -11,5 +11,6 @@
 - **What is left.** The alarm stands until the objects are put back, if no member has both the entries and these:
   - the names: the newest base is lost, and an earlier build wrote it or a bad upload had spoilt its usual name;
   - the seals: every member has been replaced since the cut, and the base is lost too or an earlier build cut the volume.
+    `newMembersWriteAgainAVolumeThatIsLostWithItsBase` shows that, and is expected to fail. A fix would have the certificate carry the seal and the name, which changes a signed format.
 - **Tests.** `FailingStoreTest`: `archivingGoesOnAfterTheStoreHasLostItsLastWrites`, `newMembersWriteAgainAVolumeThatWasCutBeforeTheirTime` and `theHeadsOfATrimmedShardAreWrittenAgain`.
 - **Cost.** The leader hashes each volume once more. The format is unchanged.

@@ -8,4 +8,4 @@
 - **Rejected.** A watchdog on the loop would have needed a second one for readers, and none would cover commands. An interrupt frees a virtual thread from a socket, but not from a file.
 - **Tests.** `GuardedStoreTest`, and torture's `hung-store`.
 - **Cost.** Two hand-overs between threads for each call, and a copy of each downloaded piece; neither was timed. A hung call keeps its thread until the kernel lets go. With 512 such
-  calls, further ones fail at once until some return, or the archive moves.
+  calls, only one is made each 30 s, until that succeeds: a tester pointed out that calls to a mount which was replaced never return. With 4,096, the node needs a restart or a move of the archive.

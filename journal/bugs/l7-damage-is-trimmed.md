@@ -11,6 +11,7 @@
   every copy of a damaged volume that way. The leader now reads back what it still holds before such an offer (`OfferLooks`), unless the shard is short of copies.
 - **What a second tester broke.** The first fix read only what reads need. An older volume's base and its merged-away tables could be lost, and a restore was then refused without
   `--quick`. Those are read too (`whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim`).
+  A sample that could never be read also stopped its node's other samples (`aSampleThatNeverReadsStopsNoOther`).
 - **Rejected.** Having the trim consult the scrub, which helps only for damage that a sample meets. Making each base again, as a signer does: five members would do the costliest
   part of archiving that three do now. Reading the whole index for each trim: a table can have 3 GB, and follows from the volumes.
 - **Tests.** `FailingStoreTest.oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain`, `whatIsLostIsWrittenAgainThoughNoTrimIsDue`,

@@ -28,13 +28,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class GuardedStore implements ObjectStore {
     /** A call has a millisecond more for so many bytes. */
     static final long LEAST_BYTES_PER_MILLI = 256;
-    /** Bounds the threads that a store which hangs can keep. */
-    private static final int MOST_CALLS = 512;
+    /** The threads that one hang can keep. After that, only one call in each deadline is made. */
+    static final int CALLS_A_HANG = 512;
+    /** Calls to a mount that was replaced never return, and so many threads are the most that all such hangs may keep. */
+    private static final int MOST_CALLS = 8 * CALLS_A_HANG;
 
     private final ObjectStore store;
     private final Duration patience;
     private final Set<FutureTask<?>> calls = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
+    private int allowedCalls = CALLS_A_HANG;
+    private long triedAt = System.nanoTime();
 
     GuardedStore(ObjectStore store, Duration patience) {
         this.store = store;
@@ -138,9 +142,7 @@ final class GuardedStore implements ObjectStore {
     }
 
     private <T> T call(String verb, long bytes, Callable<T> work) {
-        if (calls.size() >= MOST_CALLS) {
-            throw failure(verb, "it has yet to answer " + MOST_CALLS + " earlier calls");
-        }
+        boolean isTrial = admit(verb);
         long millis = patience.toMillis() + bytes / LEAST_BYTES_PER_MILLI;
         StandIn standIn = StandIn.ofThisThread();
         FutureTask<T> call = new FutureTask<>(standIn.timed(work));
@@ -153,7 +155,11 @@ final class GuardedStore implements ObjectStore {
             calls.remove(call);
         });
         try {
-            return call.get(millis, TimeUnit.MILLISECONDS);
+            T result = call.get(millis, TimeUnit.MILLISECONDS);
+            if (isTrial) {
+                hangIsOver();
+            }
+            return result;
         } catch (ExecutionException thrown) {
             throw contained(verb, Objects.requireNonNull(thrown.getCause()));
         } catch (TimeoutException | CancellationException | InterruptedException givenUp) {
@@ -166,6 +172,20 @@ final class GuardedStore implements ObjectStore {
                     ? "it has not answered in " + millis / 1000 + " s"
                     : "it is no longer in use");
         }
+    }
+
+    /** Returns whether the call is only made to see if a hang is over. */
+    private synchronized boolean admit(String verb) {
+        boolean isTrial = calls.size() >= allowedCalls;
+        if (isTrial && (System.nanoTime() - triedAt < patience.toNanos() || calls.size() >= MOST_CALLS)) {
+            throw failure(verb, "it has yet to answer " + calls.size() + " earlier calls");
+        }
+        triedAt = System.nanoTime();
+        return isTrial;
+    }
+
+    private synchronized void hangIsOver() {
+        allowedCalls = Math.min(MOST_CALLS, calls.size() + CALLS_A_HANG);
     }
 
     /** The JDK's parsers throw unchecked exceptions at some replies. */

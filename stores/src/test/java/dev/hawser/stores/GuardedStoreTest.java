@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,7 +86,7 @@ class GuardedStoreTest extends StoreContract {
 
     @AfterEach
     void endTheHang() {
-        mount.release(100);
+        mount.release(2 * GuardedStore.CALLS_A_HANG);
     }
 
     @Test
@@ -122,6 +123,20 @@ class GuardedStoreTest extends StoreContract {
         store.close();
         assertInstanceOf(StoreException.class, assertThrows(ExecutionException.class, read::get).getCause());
         fails(Kind.UNAVAILABLE, () -> store.list("", ""));
+    }
+
+    @Test
+    void aStoreWorksAgainThoughItsHungCallsNeverReturn() throws InterruptedException {
+        ObjectStore store = new GuardedStore(new Hanging(), SHORT);
+        List<Thread> callers = Stream.generate(() -> Thread.startVirtualThread(() -> {
+            fails(Kind.UNAVAILABLE, () -> store.get("x", 0, 1));
+        })).limit(GuardedStore.CALLS_A_HANG).toList();
+        for (Thread caller : callers) {
+            caller.join();
+        }
+        Thread.sleep(SHORT);
+        assertEquals(List.of(), store.list("", ""));
+        assertEquals(List.of(), store.list("", ""));
     }
 
     @Test

@@ -7,11 +7,11 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +28,11 @@ final class Scrubber {
     private final Publisher publisher;
     private final Rewriter rewriter;
     private final Lane lane;
-    /** It is read again until it reads. */
-    private @Nullable Scrub sample;
+    /** By shard, a sample that has failed. It is read again until it reads, beside the new ones. */
+    private final Map<Integer, Scrub> failing = new TreeMap<>();
     private Publisher.@Nullable Rereading directory;
     private long dueAt;
+    private long retryAt;
 
     Scrubber(ShardSet shards, Publisher publisher, Rewriter rewriter, Lane lane) {
         this.shards = shards;
@@ -40,6 +41,7 @@ final class Scrubber {
         this.rewriter = rewriter;
         this.lane = lane;
         dueAt = loop.now() + EVERY_NANOS;
+        retryAt = dueAt;
     }
 
     void archiveMoved() {
@@ -47,49 +49,57 @@ final class Scrubber {
     }
 
     void eachSecond(List<HostedShard> leading) {
-        if (loop.now() - dueAt < 0 || !lane.isIdle() || !publisher.isReady()) {
+        if (!lane.isIdle() || !publisher.isReady()) {
             return;
         }
-        dueAt = loop.now() + EVERY_NANOS;
-        if (Archiver.leads(shards.get(Shards.DIRECTORY))) {
-            readDirectory(directory == null ? publisher.reread() : directory);
+        boolean due = loop.now() - dueAt >= 0;
+        if (due) {
+            dueAt = loop.now() + EVERY_NANOS;
+            if (Archiver.leads(shards.get(Shards.DIRECTORY))) {
+                readDirectory(directory == null ? publisher.reread() : directory);
+            }
+            Scrub sample = Scrub.draw(
+                    leading.stream().map(shard -> shard.replica.log().archived()).filter(Objects::nonNull).toList(),
+                    loop.platform.random());
+            if (sample != null) {
+                readSample(sample);
+            }
         }
-        List<ArchiveCertificate> certificates = leading.stream().map(shard -> shard.replica.log().archived())
-                .filter(Objects::nonNull).toList();
-        sample = sample == null ? Scrub.draw(certificates, loop.platform.random()) : sample;
-        if (sample != null) {
-            readSample(sample);
+        if (due || loop.now() - retryAt >= 0) {
+            retryAt = loop.now() + RETRY_NANOS;
+            List.copyOf(failing.values()).forEach(this::readSample);
         }
     }
 
     private void readDirectory(Publisher.Rereading pass) {
         directory = pass;
-        run(Shards.DIRECTORY, () -> {
+        lane.run(Shards.DIRECTORY, Urgency.UPKEEP, () -> {
             for (int steps = 0; steps < DIRECTORY_STEPS; steps++) {
                 if (pass.step()) {
                     return true;
                 }
             }
             return false;
-        }, () -> directory = null);
+        }, finished -> {
+            if (finished == null) {
+                dueAt = loop.now() + RETRY_NANOS;
+            } else if (finished) {
+                directory = null;
+            }
+        });
     }
 
     private void readSample(Scrub scrub) {
         int shard = scrub.certificate().statement().shard();
-        run(shard, rewriter.<Boolean>watching(shard, () -> {
+        lane.run(shard, Urgency.UPKEEP, rewriter.<Boolean>watching(shard, () -> {
             scrub.read(shards.histories.objects(shard));
             publisher.publish(scrub.certificate());
             return true;
-        }, scrub::place), () -> sample = null);
-    }
-
-    /** @param job says whether it has finished */
-    private void run(int shard, Supplier<@Nullable Boolean> job, Runnable finished) {
-        lane.run(shard, Urgency.UPKEEP, job, result -> {
-            if (result == null) {
-                dueAt = loop.now() + RETRY_NANOS;
-            } else if (result) {
-                finished.run();
+        }, scrub::place), read -> {
+            if (read == null) {
+                failing.putIfAbsent(shard, scrub);
+            } else {
+                failing.remove(shard, scrub);
             }
         });
     }

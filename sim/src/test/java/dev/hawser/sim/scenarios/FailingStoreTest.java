@@ -19,6 +19,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +126,32 @@ class FailingStoreTest {
         });
     }
 
+    /** H10: only the base and the first members had the seal on the volume's last entry. */
+    @Test
+    void newMembersWriteAgainAVolumeThatIsLostWithItsBase() {
+        play((s, archivist) -> {
+            Set<String> kept = Set.copyOf(objects(s).keySet());
+            do {
+                commit(s, s.newAppend());
+            } while (s.committed(s.a) % 4 != 2);
+            Stage.Dam seals = s.dam(Message.CertifySeal.class, s.a);
+            var _ = s.a.boot().engine().archiveFlush(0);
+            s.until("it is sealed", () -> !seals.held.isEmpty());
+            IntStream.range(0, 8).forEach(_ -> commit(s, s.newAppend()));
+            Map<String, byte[]> lost = new TreeMap<>(objects(s));
+            lost.keySet().removeIf(name -> kept.contains(name) || !name.startsWith("shards/"));
+            seals.remove();
+            s.run(3 * SECOND);
+            s.moveAndWait(s.d, s.e, s.nodes.get(5));
+            archivist.flushAll();
+            objects(s).keySet().removeAll(lost.keySet());
+            keepNothing(s);
+            KnownBug.shows("written again", () -> s.within(30 * SECOND, "it is written again",
+                    () -> objects(s).keySet().containsAll(lost.keySet())));
+            lost.forEach(objects(s)::putIfAbsent);
+        });
+    }
+
     @Test
     void theHeadsOfATrimmedShardAreWrittenAgain() {
         play((s, archivist) -> {
@@ -208,6 +236,22 @@ class FailingStoreTest {
             objects(s).remove(name);
             archivist.flushAll();
             assertTrue(objects(s).containsKey(name));
+        });
+    }
+
+    @Test
+    void aSampleThatNeverReadsStopsNoOther() {
+        play((s, archivist) -> {
+            Arrays.fill(objects(s).get(first(s, VOLUME)), (byte) 7);
+            s.within(75 * SECOND, "a sample meets it",
+                    () -> s.a.boot().alarms().toString().contains("lost or changed"));
+            Set<String> before = Set.copyOf(objects(s).keySet());
+            archive(s, archivist, 200);
+            Set<String> lost = objects(s).keySet().stream()
+                    .filter(name -> name.matches(VOLUME) && !before.contains(name))
+                    .collect(Collectors.toSet());
+            objects(s).keySet().removeAll(lost);
+            s.within(300 * SECOND, "one is back", () -> lost.stream().anyMatch(objects(s)::containsKey));
         });
     }
 
