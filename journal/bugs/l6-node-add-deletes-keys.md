@@ -9,5 +9,6 @@ and when a second run into the same folder had added the node first.
 
 **Fix.** A bundle that an earlier run left is discarded only once another node has its id. Until then a failure exits with 3, and says to keep the folder.
 Nothing is discarded if the directory has the node at that address, or after the order has committed.
+The first fix compared the zone too, so a rerun with a corrected `--zone` still lost the keys. A model tester of the core showed that.
 
 **Test.** `RacingCommandsTest.aSecondRunOfNodeAddKeepsTheKeysThatTheFirstOrders`.

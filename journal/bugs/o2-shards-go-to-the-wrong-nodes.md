@@ -10,6 +10,9 @@
 
 **Fix.** It plans without the leaving node: first among the nodes that are up, then among all. The order lists every choice. `UnevenZonesTest.theLastNodeOfAZoneIsSucceededByOneThatIsUp`.
 
+A second tester then showed the same with a spare whose disk hangs, since only a silent node was taken for down. Plans now also pass over nodes that are stuck, full or cut off.
+`ClusterDiagnosisTest.noMoveGoesToANodeThatItWouldWaitFor`.
+
 ## A spare that is down
 
 **Showed as** an automatic repair that chose a spare which had been dead for two graces, and so waited a grace more. A model tester of the core found it in this round.

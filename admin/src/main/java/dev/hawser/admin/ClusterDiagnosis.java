@@ -86,6 +86,9 @@ final class ClusterDiagnosis {
         about(nodes(node -> isReplaced(node) && !answered(node.id())), Level.WARNING,
                 "Away for so long that its shards were ordered elsewhere: %s.",
                 "Start it, or run `hawser node remove %s`.");
+        about(nodes(node -> node.state() == NodeState.ABSENT && !isReplaced(node) && !answered(node.id())),
+                Level.WARNING, "Not repaired, since any spare would crowd a zone: %s.",
+                "Start it, or run `hawser node add` in its zone and then `hawser shards rebalance`.");
         about(nodes(node -> status.state(node.id()).equals("drained")), Level.NOTE, "Drained: %s.",
                 "Run `hawser node remove %1$s`, or `hawser node restore %1$s` to use it again.");
         about(nodes(node -> status.isStuck(node.id())), Level.WARNING, "The disk or the engine has stopped on %s.",

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The directory and every node's report, gathered at about one time. */
 public final class ClusterStatus {
@@ -79,6 +81,16 @@ public final class ClusterStatus {
     public int level() {
         return reports.values().stream().map(report -> report.version().level()).sorted(Comparator.reverseOrder())
                 .limit(2).min(Comparator.naturalOrder()).orElse(Build.FIRST_LEVEL);
+    }
+
+    /** The nodes that a move would wait for: those that are silent, stuck, full, or cut off from most of their peers. */
+    public Set<Integer> unfitForMoves() {
+        return Stream.concat(silent.keySet().stream(), reports.keySet().stream().filter(node -> isStuck(node)
+                || hasFullDisk(node) || isCutOff(node))).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private boolean isCutOff(int node) {
+        return !isHeardByPeers(node) && topology().shardPeers(node).stream().anyMatch(reports::containsKey);
     }
 
     boolean isStuck(int node) {

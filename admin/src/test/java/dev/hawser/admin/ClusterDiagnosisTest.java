@@ -216,6 +216,17 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void noMoveGoesToANodeThatItWouldWaitFor() {
+        topology = topology(15, 60);
+        assertEquals(Set.of(), status().unfitForMoves());
+        down.add(1);
+        stuck.add(2);
+        full.add(3);
+        cutOff.add(4);
+        assertEquals(Set.of(1, 2, 3, 4), status().unfitForMoves());
+    }
+
+    @Test
     void aNodeThatStillAnswersWithARevokedKeyIsNotCountedOn() {
         down.add(5);
         edit(edit -> edit.raiseFloor(4, KeyRank.of(0, 2)));
@@ -248,6 +259,11 @@ class ClusterDiagnosisTest {
         edit(edit -> edit.vacate(5, NodeState.DRAINING));
         assertTrue(status().findings().stream().map(Finding::what).toList()
                 .contains("Too few members, since another would give one zone a majority: the directory and shard 0."));
+
+        topology = topology(List.of("a", "a", "a", "b", "b", "c"), 1);
+        edit(edit -> edit.vacate(5, NodeState.ABSENT));
+        assertTrue(status().findings().stream().map(Finding::what).toList()
+                .contains("Not repaired, since any spare would crowd a zone: node 5."));
 
         topology = topology(List.of("a", "a", "a", "b", "c"), 1);
         assertEquals(List.of("One zone holds a majority of the directory and shard 0."),

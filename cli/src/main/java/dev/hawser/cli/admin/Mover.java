@@ -23,13 +23,13 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
         List<Change.Place> plan = new ArrayList<>();
         Judgement<Change.Place> part = Judgement.order(admin, status -> {
             plan.clear();
-            plan.addAll(planner.apply(status.topology(), status.silent().keySet()));
+            plan.addAll(planner.apply(status.topology(), status.unfitForMoves()));
             return batch(plan, 0);
         });
         List<Integer> passedOver = part.status().topology().active().stream().map(NodeSpec::id)
-                .filter(part.status().silent()::containsKey).toList();
+                .filter(part.status().unfitForMoves()::contains).toList();
         if (!passedOver.isEmpty()) {
-            terminal.note("hawser: no answer from " + Names.nodes(passedOver) + ", so no shard is moved there");
+            terminal.note("hawser: no shard is moved to " + Names.nodes(passedOver) + "; `hawser status` says why");
         }
         for (int from = PLACES_PER_ORDER; from < plan.size(); from += PLACES_PER_ORDER) {
             List<Change.Place> more = batch(plan, from);
@@ -46,7 +46,7 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
 
     /** Left to itself the directory would choose a leaving node's successors without knowing which nodes are down. */
     static List<Change.Place> successors(ClusterStatus status, int node) {
-        return Planner.vacate(status.topology(), status.silent().keySet(), node);
+        return Planner.vacate(status.topology(), status.unfitForMoves(), node);
     }
 
     /** The order by which a node leaves. At any level it is refused if one of its shards was ordered elsewhere first. */

@@ -166,8 +166,9 @@ public final class NodeAdd extends AdminCommand {
         Topology topology = admin.directory().topology();
         if (outcome.refusal() != null) {
             boolean idIsTaken = topology.hasNode(node.id());
-            if (idIsTaken && topology.node(node.id()).spec().equals(node)) {
-                throw CliException.failed("another run has added node " + node.id() + " at this address. If that run"
+            if (idIsTaken && topology.node(node.id()).spec().peer().equals(node.peer())) {
+                throw CliException.failed("another run has added node " + node.id() + " at this address, in zone "
+                        + topology.node(node.id()).spec().zone() + ". If that run"
                         + " wrote " + folder + ", start the node from there; otherwise delete the folder");
             }
             // While the id is free, an earlier run's order may yet be taken.

@@ -47,7 +47,7 @@ public final class ShardsRebalance extends AdminCommand {
                 : Planner.rebalance(topology, down, load);
         if (dryRun) {
             ClusterStatus status = admin.status();
-            List<Change.Place> plan = planner.apply(status.topology(), status.silent().keySet());
+            List<Change.Place> plan = planner.apply(status.topology(), status.unfitForMoves());
             plan.forEach(place -> printRow(place, place.summary()));
             say(Names.count(plan.size(), "shard") + " would move.");
             return;

@@ -131,7 +131,7 @@ class RacingCommandsTest {
             CompletableFuture<byte[]> made = new CompletableFuture<>();
             List<Integer> exits = new CopyOnWriteArrayList<>();
             AtomicBoolean seen = new AtomicBoolean();
-            // While the first order is on its way, one run is told that no order is taken, and another adds the node.
+            // While the first order is on its way, one run is told that no order is taken, and another adds the node in another zone.
             IntStream.rangeClosed(1, 3).forEach(node -> cluster.replace(node, AdminClient.ORDER,
                     honest -> (credential, call) -> {
                         if (refusing.get()) {
@@ -143,7 +143,7 @@ class RacingCommandsTest {
                             Ran second = cluster.run(add(cluster));
                             refusing.set(false);
                             exits.add(second.exit());
-                            exits.add(cluster.run(add(cluster)).exit());
+                            exits.add(cluster.run(add(cluster).replace("--zone z", "--zone y")).exit());
                         }
                         return honest.call(credential, call);
                     }));
