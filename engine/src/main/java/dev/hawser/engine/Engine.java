@@ -204,6 +204,11 @@ public final class Engine {
         return inbound.waitingBytes() > bound || loop.store.backlogBytes() > bound;
     }
 
+    /** A node has shown its certificate, though it may then refuse this one's. */
+    public void calledBy(Peer caller) {
+        loop.post(() -> shards.host.oldCopies.calledBy(caller));
+    }
+
     /** A data lane to the node has opened. */
     public void linked(int node) {
         loop.post(() -> vouching.show(node));

@@ -298,6 +298,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public void calledBy(Peer caller) {
+        engine.calledBy(caller);
+    }
+
+    @Override
     public void twin(int node) {
         engine.failureDetector().clientAccess().sawTwin(node);
     }

@@ -3,9 +3,12 @@ package dev.hawser.engine.replicas;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a node knows of whether its disk is a copy from a time when its shards had so few members that it could elect itself.
@@ -14,9 +17,12 @@ import java.util.List;
 public final class OldCopies {
     /** A peer dials at least every two seconds. The rest is for the handshakes. */
     private static final long LISTEN_NANOS = 3_000_000_000L;
+    private static final long REMEMBER_CALLER_NANOS = 10_000_000_000L;
 
     private final Loop loop;
     private final FailureDetector failureDetector;
+    /** When each node that the directory does not know last called. */
+    private final Map<Integer, Long> strangers = new HashMap<>();
     private boolean listening;
     private long listeningSince;
     /** When this node's directory was last level with most peers', or gaining on them. */
@@ -27,6 +33,14 @@ public final class OldCopies {
         this.loop = loop;
         this.failureDetector = failureDetector;
         agreedAt = loop.now();
+    }
+
+    /** A peer that knows this node's key to be retired hangs up before any heartbeat. Its certificate is then the only news. */
+    public void calledBy(Peer caller) {
+        if (!loop.directory.topology().hasNode(caller.node())
+                && !loop.directory.isRetired(caller.node(), caller.keyRank())) {
+            strangers.put(caller.node(), loop.now());
+        }
     }
 
     boolean areFew(Configuration configuration) {
@@ -67,7 +81,10 @@ public final class OldCopies {
     }
 
     private int dissenters() {
-        return failureDetector.peers(heartbeat -> !failureDetector.holdsDirectoryOf(heartbeat)).size();
+        strangers.entrySet().removeIf(each -> loop.now() - each.getValue() > REMEMBER_CALLER_NANOS
+                || loop.directory.topology().hasNode(each.getKey()) || failureDetector.reachable(each.getKey()));
+        return strangers.size()
+                + failureDetector.peers(heartbeat -> !failureDetector.holdsDirectoryOf(heartbeat)).size();
     }
 
     /**

@@ -164,7 +164,7 @@ public final class KeyRing {
         NodeChains chains = NodeChains.of(issued);
         TlsKey tls = new TlsKey(keys.tls().getPrivate(), chains.links());
         return new NodeKeys(new Signer(cluster, issued.keyCertificate(), keys.signing()), issued, tls,
-                new TlsKey(tls.key(), chains.https()), tls.dialling(trust.peers()),
+                new TlsKey(tls.key(), chains.https()), tls.dialling(trust.peers()), tls.dialling(trust.clients()),
                 tls.accepting(trust.peers(), Protocol.PEER), tls.accepting(trust.clients(), Protocol.CLIENT));
     }
 

@@ -10,8 +10,12 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.stream.Stream;
 
-/** A node's keys in use, with the contexts that present them. Replaced as a whole when the node changes keys. */
-public record NodeKeys(Signer signer, IssuedKey issued, TlsKey tls, TlsKey https, SslContext dialPeer,
+/**
+ * A node's keys in use, with the contexts that present them. Replaced as a whole when the node changes keys.
+ *
+ * @param knock takes retired authorities too, so it is only for showing this node's certificate and hanging up
+ */
+public record NodeKeys(Signer signer, IssuedKey issued, TlsKey tls, TlsKey https, SslContext dialPeer, SslContext knock,
         SslContext acceptPeer,
         SslContext acceptClient) {
     public long rank() {

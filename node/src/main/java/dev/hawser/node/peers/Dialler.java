@@ -148,6 +148,7 @@ final class Dialler {
                 secured -> links.open(secured, true)).whenCompleteAsync((link, failure) -> {
                     if (failure != null) {
                         report(address, failure);
+                        knockIfUntrusted(address, failure, own);
                         state.dialEnded(false, System.nanoTime());
                     } else if (link.peer.node() != state.node) {
                         report(address, new PeerRefusedException(Refusal.WRONG_NODE,
@@ -158,6 +159,14 @@ final class Dialler {
                         links.handshake.greet(state, link, peerChannel);
                     }
                 }, control);
+    }
+
+    /** A copy from before the authority changed would otherwise never see who calls, and so that it is old. */
+    private void knockIfUntrusted(String address, Throwable failure, NodeKeys own) {
+        if (Refusal.of(failure) == Refusal.UNTRUSTED) {
+            var _ = Sockets.dial(network.next(), own.knock(), address, CONNECT_MILLIS,
+                    secured -> secured.channel().close());
+        }
     }
 
     private void report(String address, Throwable failure) {

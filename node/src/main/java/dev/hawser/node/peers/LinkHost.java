@@ -28,6 +28,9 @@ public interface LinkHost {
     /** Whether the node's own copy of the directory has heard of it. */
     boolean enlisted();
 
+    /** That node has shown its certificate, whether or not a link comes of it. */
+    void calledBy(Peer caller);
+
     /** A second process with that node's keys has just been refused. */
     void twin(int node);
 

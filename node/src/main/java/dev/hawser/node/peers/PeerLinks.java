@@ -220,6 +220,8 @@ public final class PeerLinks implements AutoCloseable {
             } else if (!room) {
                 host.refused(Refusal.TOO_MANY_CONNECTIONS);
                 link.close();
+            } else if (!dialled) {
+                host.calledBy(link.peer);
             }
         });
         return link.start();

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     final RefusalCounts refusals = new RefusalCounts();
     final List<String> frames = new CopyOnWriteArrayList<>();
     final List<String> alarms = new CopyOnWriteArrayList<>();
+    final Set<Integer> callers = ConcurrentHashMap.newKeySet();
     final AtomicLong receivedBytes = new AtomicLong();
     final AtomicInteger heartbeatsHeard = new AtomicInteger();
     final AtomicInteger linkings = new AtomicInteger();
@@ -105,6 +108,11 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     @Override
     public boolean enlisted() {
         return enlisted;
+    }
+
+    @Override
+    public void calledBy(Peer caller) {
+        callers.add(caller.node());
     }
 
     @Override

@@ -176,6 +176,24 @@ class PeerLinksTest {
         assertEquals(Map.of(), one.links.linked());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWhoseKeyOrAuthorityIsRetiredSeesWhoDialsIt(boolean withItsAuthority) throws Exception {
+        LinkedNode one = start(1);
+        LinkedNode old = start(2);
+        Authority next = authority.next();
+        retire(one, withItsAuthority
+                ? new KnownTrust.Facts(List.of(authority.ca(), next.ca()), 0, Map.of())
+                : new KnownTrust.Facts(List.of(authority.ca()), 0, Map.of(2, 2L)));
+        if (withItsAuthority) {
+            one.keys.adopt(issue(next, one, 2));
+            retire(one, new KnownTrust.Facts(List.of(authority.ca(), next.ca()), 1, Map.of()));
+        }
+        one.want(old);
+        until("it sees its caller", () -> old.callers.contains(1));
+        assertEquals(Map.of(), one.links.linked());
+    }
+
     @Test
     void aLinkThatIsCutHalfwayThroughAFrameIsNotCalledOversized() throws Exception {
         LinkedNode one = start(1);

@@ -1,6 +1,7 @@
 package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
@@ -80,6 +81,19 @@ class OldCopiesTest {
             Stage.assertRefused(s.ask(s.a, s.newRead(null)), ErrorCode.UNAVAILABLE);
             Stage.assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE);
             s.endsDown();
+        });
+    }
+
+    /** So it is when its peers refuse its key, and hang up. */
+    @Test
+    void aLoneVoterDoesNotElectItselfWhileANodeThatItDoesNotKnowCalls() {
+        play(s -> {
+            s.a.kill();
+            s.a.start();
+            for (int call = 0; call < 8; call++) {
+                s.a.boot().engine().calledBy(new Peer(6, s.a.signer().keyCertificate().rank()));
+                s.never(SECOND, "A leads", () -> s.anyLeads(s.a));
+            }
         });
     }
 
