@@ -23,7 +23,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
  */
 public final class Revocations {
     /** {@code keys enrol} needs no quorum, so a node may have been given a few keys that the directory never saw. */
-    private static final int UNRECORDED_KEYS = 16;
+    public static final int UNRECORDED_KEYS = 16;
 
     private final Topology topology;
     private final List<GeneralName> excluded = new ArrayList<>();

@@ -58,6 +58,10 @@ public final class KeysEnrol extends AdminCommand {
             IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next.keys(), names);
             int epoch = KeyRank.epoch(issued.rank());
             String action = "enrol node " + node + " with key " + epoch;
+            if (issued.rank() > Rotation.highestUnrecorded(topology, entry, entry.newestRank())) {
+                // No revocation would reach this key unless the directory knows of it.
+                admin.order(List.of(new Change.IssueKey(issued)));
+            }
             if (knowsCredential) {
                 new AdminClient(client).announce(node, Admin.actor(), action);
             }

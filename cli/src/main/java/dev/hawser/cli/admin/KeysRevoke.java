@@ -90,8 +90,12 @@ public final class KeysRevoke extends AdminCommand {
         Topology topology = status.topology();
         Change change;
         if (node != null) {
-            change = new Change.RetireKeys(node, 1 + Math.max(newestPossible(topology, member(topology, node)),
-                    Rotation.rankInUse(topology, node, status.reports().get(node))));
+            NodeEntry entry = member(topology, node);
+            long known = Math.max(newestPossible(topology, entry),
+                    Rotation.rankInUse(topology, node, status.reports().get(node)));
+            // Whoever has the node's key need not own up to it.
+            change = new Change.RetireKeys(node,
+                    1 + Math.max(known, Rotation.highestUnrecorded(topology, entry, known)));
         } else if (topology.authorityFloor() < floor) {
             change = new Change.RetireAuthorities(floor);
         } else if (holdsOlder) {

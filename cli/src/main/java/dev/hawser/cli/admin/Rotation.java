@@ -9,6 +9,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.admin.pki.PublicKeys;
+import dev.hawser.admin.pki.Revocations;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Change;
@@ -79,13 +80,23 @@ final class Rotation {
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
     static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys,
             List<String> names) {
+        return authority.issue(admin.cluster(), node.spec(), nextEpoch(authority.epoch(), node, rankInUse), keys,
+                names);
+    }
+
+    private static int nextEpoch(int authority, NodeEntry node, long rankInUse) {
         int epoch = node.nextEpoch(rankInUse);
         // A thief can use up a node's epochs. Under a newer authority, any epoch outranks them.
-        if (epoch > KeyRank.MAX_EPOCH / 2
-                && authority.epoch() > KeyRank.authority(Math.max(node.newestRank(), rankInUse))) {
-            epoch = 1;
-        }
-        return authority.issue(admin.cluster(), node.spec(), epoch, keys, names);
+        return epoch > KeyRank.MAX_EPOCH / 2 && authority > KeyRank.authority(Math.max(node.newestRank(), rankInUse))
+                ? 1
+                : epoch;
+    }
+
+    /** The highest rank that {@code keys enrol} gives without the directory, to a node whose key is of {@code rank}. */
+    static long highestUnrecorded(Topology topology, NodeEntry node, long rank) {
+        int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rank));
+        return KeyRank.of(authority, Math.min(KeyRank.MAX_EPOCH - 2,
+                nextEpoch(authority, node, rank) - 1 + Revocations.UNRECORDED_KEYS));
     }
 
     /** Certifies these names for HTTPS, in place of those that each node has. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.pki.Revocations;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
@@ -174,7 +175,7 @@ class LyingMemberTest {
         });
         cluster.ok("keys rotate --all");
         cluster.ok("keys revoke --node " + LIAR);
-        assertEquals(KeyRank.of(0, 3), directoryAt(1).keyFloor(LIAR));
+        assertEquals(KeyRank.of(0, 3 + Revocations.UNRECORDED_KEYS), directoryAt(1).keyFloor(LIAR));
     }
 
     @Test

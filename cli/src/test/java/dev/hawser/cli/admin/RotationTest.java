@@ -48,7 +48,7 @@ class RotationTest {
             cluster.ok("keys enrol --node 4");
             assertTrue(Profile.load(cluster.profile).seeds().contains(fourth));
             cluster.awaitSaying("is healthy");
-            assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": enrol node 4 with key 4"));
+            assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": enrol node 4 with key 20"));
         }
     }
 
@@ -100,6 +100,22 @@ class RotationTest {
             cluster.awaitAtRest();
             cluster.refused("keys rotate --authority", "No new authority was made");
             assertEquals(2, cluster.ok("keys rotate --authority --json").json().get("authority").asInt());
+        }
+    }
+
+    @Test
+    void aRevocationReachesAKeyThatWasEnrolledWhileTheDirectoryTookNoOrder() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.ok("keys revoke --node 3");
+            cluster.stop(1, 2);
+            cluster.start(1);
+            cluster.ok("keys enrol --node 3");
+            long enrolled = cluster.running(3).keys().rank();
+            cluster.stop(3);
+            cluster.start(2);
+            cluster.await("it is vouched for", () -> cluster.run("node vouch 1 2").exit() == 0);
+            cluster.await("it is revoked", () -> cluster.run("keys revoke --node 3").exit() == 0);
+            assertTrue(enrolled < cluster.running(1).engine().directory().keyFloor(3));
         }
     }
 
