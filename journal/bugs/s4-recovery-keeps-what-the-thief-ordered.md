@@ -7,6 +7,7 @@
 - **Fix.** `Exposure.of` is a switch over every kind of change, with no default. The directory's members apply it to their stored deltas, and the command takes a majority's
   answer. A moved node is removed like an added one. An archive, an unfreeze and a restore's nodes are named, with exit 1. If every node is suspect, none is removed.
   The last look must find nothing left that had to go.
+  A model tester saw by reading that a restore's nodes could still go if the search failed and `--keep` named one. Then no node goes whose order also removed others.
 - **Not taken.** The audit list's summaries have the same facts, but also tenants' names, so a customer could have had a node removed. More kinds of grant would have changed the
   base, needed a level, and missed orders from before it. Setting the archive back is unsafe, since nodes may have trimmed into the thief's, and a first archive cannot be unset.
 - **Tests.** `StolenAuthorityTest.aMovedNodeIsRemovedAndAnArchiveOrAnUnfreezeIsNamed` and `theNodesOfARestoreAreNamedAndStay`.

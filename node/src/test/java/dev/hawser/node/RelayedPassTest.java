@@ -145,10 +145,11 @@ class RelayedPassTest {
 
     private void assertAnOlderMajorityGetsNoPass() throws IOException {
         List<Tap> older = List.of(new Tap(2, true), new Tap(3, true));
-        Await.until("both are asked", () -> {
-            assertThrows(HawserException.class,
+        Await.until("both are asked, and the proof is refused for want of them", () -> {
+            HawserException refusal = assertThrows(HawserException.class,
                     () -> cluster.admin().withTimeout(Duration.ofSeconds(1)).atNode(1).receipt("acme", "s", 1));
-            return older.stream().allMatch(member -> member.seen.stream().anyMatch(RelayedPassTest::isAttest));
+            return refusal.code() == ErrorCode.UNAVAILABLE && refusal.getMessage().contains("only 1 of the directory's")
+                    && older.stream().allMatch(member -> member.seen.stream().anyMatch(RelayedPassTest::isAttest));
         });
         older.forEach(member -> assertEquals(List.of(), member.passesFor(1)));
     }

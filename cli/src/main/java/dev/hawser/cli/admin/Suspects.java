@@ -10,6 +10,7 @@ import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,7 +75,9 @@ public record Suspects(List<Credential> admins, List<Issued> credentials, List<S
                         .map(each -> new Issued(Objects.requireNonNull(issuedAt.get(each.id())), each))
                         .sorted(Comparator.comparingLong(Issued::index).thenComparing(each -> each.credential.name()))
                         .toList(),
-                strangers(ledger.grants, exposures, topology), standing(exposures, topology),
+                strangers(unexamined == null ? ledger.grants : surelyNoRestores(ledger.grants, topology), exposures,
+                        topology),
+                standing(exposures, topology),
                 ledger.orders.stream().filter(order -> order.authority() < newest && order.refusal() == null).toList(),
                 unexamined);
     }
@@ -94,6 +97,13 @@ public record Suspects(List<Credential> admins, List<Issued> credentials, List<S
     private static void disagree() {
         throw CliException.of(ErrorCode.UNAVAILABLE,
                 "no majority agrees on what was ordered; start more nodes, and run this again");
+    }
+
+    /** A restore removes nodes in the order that adds its own. */
+    private static List<Grant> surelyNoRestores(List<Grant> grants, Topology topology) {
+        Set<Long> removals = topology.nodes().stream().filter(NodeEntry::removed).map(NodeEntry::since)
+                .collect(Collectors.toSet());
+        return grants.stream().filter(grant -> !removals.contains(grant.index())).toList();
     }
 
     /** The nodes of a restore are the cluster itself: if they are the thief's, nothing is left to recover. */

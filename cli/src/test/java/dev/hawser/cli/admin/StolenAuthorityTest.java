@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,8 +153,7 @@ class StolenAuthorityTest {
 
             // Members of the release before cannot search the orders, and the old keys must go all the same.
             String before = Profile.load(cluster.profile).key();
-            List.of(1, 2, 3).forEach(node -> cluster.replace(node, AdminClient.EXPOSURES,
-                    _ -> (_, _) -> Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation")));
+            refuseSearches(cluster, 1, 2, 3);
             cluster.refused("keys recover --no-wait --after " + lastOrder(cluster), "could not be searched");
             Profile.load(cluster.profile).withKey(before).save(profile("before"));
             assertLockedOut(cluster, thief, profile("before"));
@@ -226,7 +226,16 @@ class StolenAuthorityTest {
             assertEquals(3, topology(restored).members().size(), ran::toString);
             assertEquals(1, ran.exit(), ran::toString);
             assertTrue(ran.json().get("standing").toString().contains("a restore put node 4 at"), ran::toString);
+
+            refuseSearches(restored, 2, 3, 4);
+            restored.refused("keys recover --no-wait --keep 2 --after " + lastOwn, "could not be searched");
+            assertEquals(3, topology(restored).members().size());
         }
+    }
+
+    private static void refuseSearches(OperatedCluster cluster, int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.replace(node, AdminClient.EXPOSURES,
+                _ -> (_, _) -> Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation")));
     }
 
     private Path profile(String name) {
