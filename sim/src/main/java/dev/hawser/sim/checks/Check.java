@@ -1,6 +1,8 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.Configuration;
@@ -65,9 +67,16 @@ public abstract class Check implements Watcher {
         return fact != null && history.isCommitted(fact) ? fact : null;
     }
 
-    /** Once a majority's disks are lost, any member may seal again an entry of the directory that it has applied. */
+    /** Once a majority's disks are lost, any member may seal again an earlier entry of the directory that it has applied. */
     final boolean isPutBack(Boot boot, SealedBatch batch) {
-        return history.hasAcceptedLoss() && boot.engine().directory().hasApplied(batch.shard(), batch.end());
+        return batch.end().index() <= history.keptAtLoss(batch.shard())
+                && boot.engine().directory().hasApplied(batch.shard(), batch.end());
+    }
+
+    /** Whether the entry is the first after an accepted loss, and by a generation whose move was lost. */
+    final boolean resumes(History.Fact before, Entry entry) {
+        return before.entry.index() == history.keptAtLoss(entry.shard()) && entry.body() instanceof ControlEntry control
+                && control.proof().ballot().electorate().generation() > before.configuration.generation();
     }
 
     /** Counted here afresh, so that a mistake in the product's quorums cannot hide itself. */

@@ -72,10 +72,9 @@ final class OldDisks extends Check {
                 || (fact.before != null && fact.before.entry.term() == fact.entry.term())) {
             return;
         }
-        Configuration configuration = fact.before == null || (history.hasAcceptedLoss()
-                && fact.configuration.generation() > fact.before.configuration.generation())
-                        ? fact.configuration
-                        : fact.before.configuration;
+        Configuration configuration = fact.before == null || resumes(fact.before, fact.entry)
+                ? fact.configuration
+                : fact.before.configuration;
         Map<Integer, Incarnation> incarnations = new HashMap<>();
         controlEntry.proof().votes().forEach(vote -> incarnations.put(vote.seal().node(), vote.incarnation()));
         if (isMajority(configuration, node -> counts(configuration, node, incarnations.get(node)))) {

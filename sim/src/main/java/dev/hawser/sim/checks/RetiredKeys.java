@@ -4,7 +4,6 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
-import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
@@ -51,15 +50,9 @@ final class RetiredKeys extends Check {
         History.Fact before = history.fact(batch.first().header().previous());
         Configuration.Member seat = before == null ? null : before.configuration.member(batch.seal().node());
         require(before == null || history.directory().opensEra(batch.shard(), batch.end())
-                || isPutBack(boot, batch) || isResumed(batch, before)
-                || (seat != null && batch.seal().signer().rank() >= seat.keyFloor()),
+                || isPutBack(boot, batch)
+                || (seat == null ? resumes(before, batch.first()) : batch.seal().signer().rank() >= seat.keyFloor()),
                 () -> boot + " stores " + Words.of(batch.first()) + " under a key that the log has retired");
-    }
-
-    /** Whether the batch opens a term of a generation that has lost the move to it. */
-    private boolean isResumed(SealedBatch batch, History.Fact before) {
-        return history.hasAcceptedLoss() && batch.first().body() instanceof ControlEntry control
-                && control.proof().ballot().electorate().generation() > before.configuration.generation();
     }
 
     @Override

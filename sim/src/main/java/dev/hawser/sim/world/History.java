@@ -71,8 +71,9 @@ public final class History {
     /** Forgeries that each machine cannot be blamed for committing, and the keys that it was shown with them. */
     private final Map<Machine, Set<Hash>> excused = new HashMap<>();
     private final Map<Exposure, Set<Peer>> exposures = new HashMap<>();
+    /** For each shard that has lost a majority's disks, how many of its entries were kept. */
+    private final Map<Integer, Long> keptAtLoss = new HashMap<>();
     private Directory directory;
-    private boolean acceptedLoss;
 
     History(World world, Genesis genesis) {
         this.world = world;
@@ -172,14 +173,15 @@ public final class History {
 
     /** For a script in which a majority of a shard's disks are lost. Its entries after {@code kept} are forgotten. */
     public void acceptLoss(int shard, long kept) {
-        acceptedLoss = true;
+        keptAtLoss.put(shard, kept);
         log(shard).subList((int) kept, log(shard).size()).clear();
         streams.clear();
         logs.forEach(log -> log.forEach(this::addEvents));
     }
 
-    public boolean hasAcceptedLoss() {
-        return acceptedLoss;
+    /** The last entry that was kept when the shard's loss was accepted, or -1 if it has had none. */
+    public long keptAtLoss(int shard) {
+        return keptAtLoss.getOrDefault(shard, -1L);
     }
 
     /** Forgets what a restore has lost, and takes the entries that it has signed for committed. */
