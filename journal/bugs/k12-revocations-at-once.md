@@ -11,4 +11,4 @@
 No check can tell a member that failed just before the order from one that fails just after it, and both leave the same shard: short of a majority until that member is back.
 Only moving the shard first avoids that, which is `node drain`. A removal cannot wait for a move, since it is how a compromised node is cut off.
 
-The window is the time that an order takes to sign and commit. It had no bound, and now [ends with the order](k4-orders-never-expire.md).
+The window is the time that an order takes to sign and commit.

@@ -3,6 +3,7 @@ package dev.hawser.admin;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Evidence {
     static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    /** A repeated signup may get an outcome of long ago, and so need a third. */
+    private static final int MOST_DATES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     final AdminClient calls;
@@ -115,8 +119,22 @@ public final class Evidence {
                 "no majority of the directory's members agrees on its log; `hawser status` says why");
     }
 
-    /** Sends a signed order until a majority says what became of it. Throws if it is certainly not in the directory. */
-    public Outcome submit(Id128 id, byte[] record) throws InterruptedException {
+    /**
+     * Sends an order until a majority says what became of it. Throws if it is certainly not in the directory. One that has
+     * expired while its signer still waits is dated again by the directory's clock, so a wrong clock stops no order.
+     */
+    public Outcome submit(SignedCommand first, Function<SignedCommand, byte[]> sign) throws InterruptedException {
+        SignedCommand command = first;
+        for (int dates = 1;; dates++) {
+            Outcome outcome = submit(command.id(), sign.apply(command));
+            if (!Outcome.EXPIRED.equals(outcome.refusal()) || dates == MOST_DATES) {
+                return outcome;
+            }
+            command = command.renewedAt(outcome.timeMillis());
+        }
+    }
+
+    private Outcome submit(Id128 id, byte[] record) throws InterruptedException {
         Deadline deadline = new Deadline(ORDER_PATIENCE);
         try {
             calls.order(record);

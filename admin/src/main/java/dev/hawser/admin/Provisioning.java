@@ -81,7 +81,7 @@ public final class Provisioning {
         BearerKey key = keyOf(client);
         SignedCommand command = new SignedCommand(new Id128(key.hash().high(), number), "", System.currentTimeMillis(),
                 List.copyOf(changes));
-        return evidence.submit(command.id(), command.sign(Hash.parse(client.cluster()), key.key()));
+        return evidence.submit(command, each -> each.sign(Hash.parse(client.cluster()), key.key()));
     }
 
     private static BearerKey keyOf(HawserClient client) {

@@ -50,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * that a build does not know can thus only follow a rise in level, at which that build stops.
  */
 final class DirectoryStateMachine {
-    private static final String EXPIRED = "the order reached the directory more than "
-            + SignedCommand.GOOD_FOR.toMinutes() + " minutes after it was signed; check the clocks, and give a new one";
-
     final Accounts accounts;
     final Authenticator authenticator;
     final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
@@ -172,11 +169,12 @@ final class DirectoryStateMachine {
             OpenedOrder order = openIfNew(record);
             if (order != null) {
                 SignedCommand command = order.command();
+                boolean expired = ordersExpire && command.hasExpired(timeMillis);
                 // A provisioner does not get to date its own orders.
                 outcomes.put(new Outcome(command.id(), index, order.actor(level),
-                        order.byProvisioner() ? timeMillis : command.timeMillis(), order.authority(),
+                        order.byProvisioner() || expired ? timeMillis : command.timeMillis(), order.authority(),
                         command.summary(), accounts.nextShard(),
-                        ordersExpire && command.hasExpired(timeMillis) ? EXPIRED : carryOut(order, proofs, index)));
+                        expired ? Outcome.EXPIRED : carryOut(order, proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {

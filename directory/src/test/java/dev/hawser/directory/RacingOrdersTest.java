@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.protocol.ids.Id128;
@@ -87,7 +88,7 @@ class RacingOrdersTest {
 
         assertNotNull(cluster.directory.tenant("prompt"));
         assertNull(cluster.directory.tenant("held"));
-        assertTrue(cluster.directory.outcome(held.id()).refusal().contains("10 minutes after it was signed"));
+        assertEquals(Outcome.EXPIRED, cluster.directory.outcome(held.id()).refusal());
         assertFalse(cluster.directory.wantsReport(cluster.sign(held, 0)));
     }
 

@@ -129,7 +129,7 @@ public final class Admin implements AutoCloseable {
     Outcome submit(SignedCommand command) throws InterruptedException {
         return asCommand(() -> {
             evidence.requireConfirmed();
-            return evidence.submit(command.id(), sign(command, LEVEL_PATIENCE));
+            return evidence.submit(command, each -> sign(each, LEVEL_PATIENCE));
         });
     }
 

@@ -10,9 +10,14 @@ import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -150,6 +155,17 @@ class RacingCommandsTest {
             cluster.refused(add(cluster), "another run has added node 4");
             assertEquals(List.of(3, 0), exits);
             assertArrayEquals(made.get(), Files.readAllBytes(key));
+        }
+    }
+
+    @Test
+    void aLeaderWhoseClockIsAnHourAheadStillTakesAnOrderOnce() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            SignedCommand late = new SignedCommand(Admin.newOrderId(), "ada",
+                    System.currentTimeMillis() - Duration.ofHours(1).toMillis(), List.of(new Change.Remark("late")));
+            assertEquals(admin.carryOut(late), admin.carryOut(late));
+            assertEquals(Arrays.asList(Outcome.EXPIRED, null), admin.calls().audit(1).stream()
+                    .filter(each -> each.summary().equals("late")).map(Outcome::refusal).toList());
         }
     }
 

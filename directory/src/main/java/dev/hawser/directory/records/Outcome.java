@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public record Outcome(Id128 order, long index, String actor, long timeMillis, int authority, String summary,
         int firstShard,
         @Nullable String refusal) {
+    /** With this refusal, {@code timeMillis} is by the clock of the directory's leader. */
+    public static final String EXPIRED = "the order reached the directory more than "
+            + SignedCommand.GOOD_FOR.toMinutes() + " minutes after its date; check the clocks, and give a new one";
+
     public void write(WireWriter out) {
         order.write(out).number(index).string(actor).number(timeMillis).number(authority).string(summary)
                 .number(firstShard)

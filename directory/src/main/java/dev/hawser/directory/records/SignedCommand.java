@@ -24,12 +24,17 @@ import java.util.stream.Collectors;
  */
 public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change> changes) {
     static final int MAX_CHANGES = 1 << 17;
-    /** A node that has said no to an order still holds it. This is also how far the signer's clock may be behind. */
+    /** A node that has said no to an order still holds it. */
     public static final Duration GOOD_FOR = Duration.ofMinutes(10);
 
     /** Whether it is too old for an entry of this time. */
     public boolean hasExpired(long entryMillis) {
         return timeMillis != 0 && entryMillis - timeMillis > GOOD_FOR.toMillis();
+    }
+
+    /** What takes this order's place once it has expired. Its id follows from this one's, so a repeat is still applied once. */
+    public SignedCommand renewedAt(long millis) {
+        return new SignedCommand(new Id128(id.high(), id.low() + 1), actor, millis, changes);
     }
 
     /** The record to submit to the directory's leader, in the name of an admin credential. It needs the second level. */
