@@ -49,6 +49,8 @@ final class AppendBacklog {
     private boolean prefersLight;
     private boolean everAcknowledged;
     private long acknowledgedAt;
+    /** The last refusal, or the last review that could begin the shedding. */
+    private long calmSince;
     private long periodStart;
     private int acknowledged;
     private int acknowledgedSlowly;
@@ -63,6 +65,9 @@ final class AppendBacklog {
 
     /** Whether a new append may join. */
     boolean admits(String tenant, long now) {
+        if (overload.shedsAny() && isCalm(now)) {
+            overload.stopShedding();
+        }
         if (now - periodStart >= Overload.PERIOD_NANOS) {
             review(now);
         }
@@ -72,8 +77,17 @@ final class AppendBacklog {
         offered++;
         offeredByOthers += light ? 0 : 1;
         boolean admits = !overload.sheds(tenant) || hasRoomFor(own, light);
-        refused += admits ? 0 : 1;
+        if (!admits) {
+            refused++;
+            calmSince = now;
+        }
         return admits;
+    }
+
+    /** A review cannot tell: it comes only with an append, and takes a node that had little to do for a slow one. */
+    private boolean isCalm(long now) {
+        return now - calmSince >= Overload.PERIOD_NANOS
+                || (waiting == 0 && now - acknowledgedAt >= SHORT_WAIT_NANOS / 2);
     }
 
     private boolean hasRoomFor(int own, boolean light) {
@@ -89,6 +103,9 @@ final class AppendBacklog {
         // If even a few are slow, the cause is the way there, and refusing more would never end.
         if (shortLine < LEAST_LIMIT && waiting <= limit * 3 / 2 && limit == LEAST_LIMIT) {
             overload.stopShedding();
+        }
+        if (!overload.shedsAny()) {
+            calmSince = now;
         }
         overload.review(acknowledged, refused, waiting > HARMLESS_BACKLOG ? waiting : 0, overflowed,
                 () -> waitingByTenant);

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection to a node that reads and acknowledges a fixed number of appends a millisecond, in order. */
@@ -77,6 +78,41 @@ class AppendBacklogTest {
         assertEquals(2, sent.size());
         run(1, 5000, 5);
         assertEquals(before, refused);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 0", "60000, 0", "600, 1"})
+    void aBurstAfterHalfASecondOfCalmIsLetIn(int calmMillis, int offered) {
+        run(10_250, 10, 5);
+        int before = refused;
+        run(calmMillis, offered, 5);
+        run(1, 5000, 5);
+        assertEquals(0, refused - before);
+    }
+
+    /** The batches take three quarters of the node's time. */
+    @Test
+    void refusedBatchesDoNotKeepAnIdleNodeShed() {
+        run(10_000, 10, 5);
+        int before = refused;
+        for (int batch = 0; batch < 20; batch++) {
+            run(399, 0, 5);
+            run(1, 1500, 5);
+        }
+        assertEquals(0, refused - before);
+    }
+
+    /** Light tenants have kept the line at 300 ms. */
+    @Test
+    void underZipfsLawRefusalsEndOnceTheLineIsShort() {
+        tenants = () -> "t" + (int) Math.pow(40_000, random.nextDouble());
+        run(10_000, 10, 5);
+        for (int i = 0; i < 200 && sent.size() >= 200 * 5; i++) {
+            run(1, 2, 5);
+        }
+        int before = refused;
+        run(5000, 2, 5);
+        assertEquals(0, refused - before);
     }
 
     @Test
