@@ -129,8 +129,8 @@ final class AppendRules {
         List<Item> items = append.items();
         int repeated = items.size() - append.written().size();
         int unplaced = Math.min(repeated, items.size() - 1);
-        // Only a direct attempt is known to be a single one: the client and the HTTP server repeat by themselves.
-        boolean firstAttempt = append.call().via() == Call.Via.DIRECT && items.subList(0, repeated).stream()
+        // Only the Java client may report its own retry as a duplicate. Over HTTP that outcome is unknown.
+        boolean firstAttempt = append.call().via() != Call.Via.CLIENT && items.subList(0, repeated).stream()
                 .anyMatch(item -> log.writersOf(item).stream()
                         .allMatch(other -> other.equals(append) || log.timeline.precedes(append.call(), other.call())));
         if (firstAttempt || !mayPrecede(items.subList(0, unplaced), append.version() - (items.size() - 1 - unplaced))) {

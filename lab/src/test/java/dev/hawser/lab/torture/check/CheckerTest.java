@@ -219,6 +219,10 @@ class CheckerTest {
             bad("a repeat is saved again", Rule.DOUBLED, failed(10, "a", "outcome_unknown"), fresh(20, "aa")),
             bad("two attempts both wrote", Rule.DOUBLED, acked(10, "a", 1), acked(11, "a", 1)),
             bad("a duplicate of nothing", Rule.FALSE_DUPLICATE, duplicate(10, "a", 1)),
+            bad("a duplicate of nothing over HTTPS", Rule.FALSE_DUPLICATE, duplicate(Call.Via.HTTP, 10, "a", 1)),
+            good("a retry over HTTPS is a duplicate", failed(10, "a", "outcome_unknown"),
+                    duplicate(Call.Via.HTTP, 20, "a", 1)),
+            good("the client's own retry is a duplicate", duplicate(Call.Via.CLIENT, 10, "a", 1)),
             bad("a conflict at the expected version", Rule.FALSE_CONFLICT, conflict(10, "a", 0, 0)),
             bad("a repeat gets a conflict", Rule.FALSE_CONFLICT, acked(10, "a", 1), conflict(20, "a", 0, 1)),
             bad("an id conflict with what never committed", Rule.FALSE_CONFLICT, failed(10, "a", "outcome_unknown"),
@@ -340,7 +344,12 @@ class CheckerTest {
     }
 
     private static Line duplicate(long at, String letters, long version) {
-        return new Line.Append(ok(at), S, ANY, items(letters), version, true, 0, "at-" + version);
+        return duplicate(Call.Via.DIRECT, at, letters, version);
+    }
+
+    private static Line duplicate(Call.Via via, long at, String letters, long version) {
+        return new Line.Append(new Call(1, at, at + 5, via, 1, Call.OK, null), S, ANY, items(letters), version, true, 0,
+                "at-" + version);
     }
 
     private static Line extended(long at, String letters, long expected, int skipped, long version) {
