@@ -17,12 +17,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Real HTTPS clients, each given a folder of trust files as the manual says. Debian's wget is GnuTLS, and xh rustls. */
 enum HttpsCaller {
@@ -98,6 +100,18 @@ enum HttpsCaller {
         Process process = with(program, "LC_ALL", "C").redirectErrorStream(true).start();
         String said = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         return process.waitFor() == 0 ? CONNECTED : said;
+    }
+
+    /** A client with the JDK's defaults, and one root. */
+    static HttpClient trusting(Certificate root) throws Exception {
+        KeyStore roots = KeyStore.getInstance("JKS");
+        roots.load(null, null);
+        roots.setCertificateEntry("ca", root);
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(roots);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        return HttpClient.newBuilder().sslContext(tls).build();
     }
 
     /** Starts a server on loopback that shows the key. */

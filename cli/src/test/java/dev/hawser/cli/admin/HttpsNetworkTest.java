@@ -24,15 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.security.KeyStore;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -164,7 +161,7 @@ class HttpsNetworkTest {
                 .setHeader("Authorization", authorization)
                 .POST(HttpRequest.BodyPublishers.ofString("{\"events\": [{\"id\": \"" + address + "\", \"data\": 1}]}"))
                 .build();
-        try (HttpClient http = trusting(issuer)) {
+        try (HttpClient http = HttpsCaller.trusting(issuer.ca())) {
             at.await("an append at " + address, () -> send(http, append).statusCode() / 100 == 2);
         }
     }
@@ -207,7 +204,8 @@ class HttpsNetworkTest {
         String stream = "/v1/tenants/acme/streams/a%2Fb";
         HttpRequest list = request(front, "/v1/nodes").build();
         List<String> oneDead = List.of("127.0.0.1:" + (cluster.sparePort + 1), address(1), address(2));
-        try (Nginx nginx = new Nginx(folder, cluster.sparePort, oneDead); HttpClient http = trusting(OUTSIDER)) {
+        try (Nginx nginx = new Nginx(folder, cluster.sparePort, oneDead);
+                HttpClient http = HttpsCaller.trusting(OUTSIDER.ca())) {
             assertEquals(200, firstStatus(http, list), nginx.errors());
             try (Stream<String> lines = http.send(request(front, stream + "/feed").header("Accept", "text/event-stream")
                     .build(), HttpResponse.BodyHandlers.ofLines()).body()) {
@@ -226,7 +224,8 @@ class HttpsNetworkTest {
         }
 
         cluster.ok("keys rotate --authority");
-        try (Nginx nginx = new Nginx(folder, cluster.sparePort, oneDead); HttpClient http = trusting(OUTSIDER)) {
+        try (Nginx nginx = new Nginx(folder, cluster.sparePort, oneDead);
+                HttpClient http = HttpsCaller.trusting(OUTSIDER.ca())) {
             assertEquals(200, firstStatus(http, list), nginx.errors());
         }
 
@@ -235,7 +234,7 @@ class HttpsNetworkTest {
         Files.copy(cluster.dir.resolve("ca.pem"), folder.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
         HttpsServer stale = HttpsCaller.serve(retired);
         try (Nginx nginx = new Nginx(folder, cluster.sparePort, List.of("127.0.0.1:" + stale.getAddress().getPort()));
-                HttpClient http = trusting(OUTSIDER)) {
+                HttpClient http = HttpsCaller.trusting(OUTSIDER.ca())) {
             assertEquals(502, firstStatus(http, list));
             assertTrue(nginx.errors().contains("excluded subtree"), nginx.errors());
         } finally {
@@ -276,22 +275,11 @@ class HttpsNetworkTest {
     }
 
     private static boolean isTrusted(String address, Authority issuer) throws Exception {
-        try (HttpClient http = trusting(issuer)) {
+        try (HttpClient http = HttpsCaller.trusting(issuer.ca())) {
             return send(http, request(address, "/healthz").build()).statusCode() == 200;
         } catch (SSLHandshakeException refused) {
             return false;
         }
-    }
-
-    private static HttpClient trusting(Authority issuer) throws Exception {
-        KeyStore roots = KeyStore.getInstance("JKS");
-        roots.load(null, null);
-        roots.setCertificateEntry("ca", issuer.ca());
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(roots);
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust.getTrustManagers(), null);
-        return HttpClient.newBuilder().sslContext(tls).build();
     }
 
     private static String address(int node) {

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import com.sun.net.httpserver.HttpsServer;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.NodeChains;
 import dev.hawser.admin.pki.SecretKeys;
@@ -13,18 +14,28 @@ import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.TrustFolder;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.TlsKey;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 /** What real HTTPS clients make of current and retired keys, given the files that the commands keep up to date. */
 @ExtendWith(ShortWaits.class)
@@ -125,6 +136,22 @@ class HttpsTrustTest {
             // The authority's own certificate is public, and excludes nothing.
             TlsKey kept = issue(authority, 17, 61);
             caller.assertRefuses(dir, new TlsKey(kept.key(), List.of(kept.chain().getFirst(), authority.ca())));
+        }
+        TlsKey removed = issue(authority, 17, 61);
+        KnownBug.shows("is believed", () -> assertThrows(SSLHandshakeException.class,
+                () -> callWithRootsAlone(removed), "a removed node is believed"));
+    }
+
+    /** The JDK applies no name constraint of a root, so without the list it learns of no retirement. */
+    private void callWithRootsAlone(TlsKey key) throws Exception {
+        HttpsServer server = HttpsCaller.serve(key);
+        try (InputStream pem = Files.newInputStream(dir.resolve("ca.pem"));
+                HttpClient http = HttpsCaller
+                        .trusting(CertificateFactory.getInstance("X.509").generateCertificate(pem))) {
+            http.send(HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + server.getAddress().getPort())).build(),
+                    HttpResponse.BodyHandlers.discarding());
+        } finally {
+            server.stop(0);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
+import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.ForkException;
@@ -15,12 +16,18 @@ import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A recovery gives up entries that the archive has. */
 class AbandonedArchiveTest {
+    private static Cut cut(Stage s) {
+        return new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE), Retirements.NONE,
+                HistoryChoice.NONE, true, _ -> {}).find(0);
+    }
+
     @Test
     void aShardThatStaysQuietStillShowsTheArchiveWhereItWentOn() {
         Stage.play(Shape.plain(6, 3, 1), s -> {
@@ -45,12 +52,11 @@ class AbandonedArchiveTest {
             s.nodes.forEach(Machine::start);
             s.run(5 * SECOND);
             List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot(), true));
+            s.leader(s.nodes);
+            // Until the new leader's volume is there, the archive is that of a cluster that was lost before the recovery.
+            KnownBug.shows("nothing was thrown", () -> assertThrows(ForkException.class, () -> cut(s)));
             archivist.flushAll();
-
-            CutFinder finder = new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE),
-                    Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
-            assertTrue(
-                    assertThrows(ForkException.class, () -> finder.find(0)).fork().contains("no event since the fork"));
+            assertTrue(assertThrows(ForkException.class, () -> cut(s)).fork().contains("no event since the fork"));
 
             // Each leader cuts one volume for that, so they must first settle.
             s.run(20 * SECOND);

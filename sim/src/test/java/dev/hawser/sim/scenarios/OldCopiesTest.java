@@ -1,18 +1,25 @@
 package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
-/** Disks from a time when shard 0 had one member, A. */
+/** Old copies of disks, most of them from a time when shard 0 had one member, A. */
 class OldCopiesTest {
     private static void play(Consumer<Stage> script) {
         Stage.play(Shape.plain(5, 1, 1), s -> {
@@ -59,7 +66,7 @@ class OldCopiesTest {
         });
     }
 
-    /** Until then it is a cluster of its own, which no rule can prevent. */
+    /** Until then it is a cluster of its own, which no rule can prevent: that is a known bug. */
     @Test
     void aCopyThatHasGoneOnAloneStopsOnceItHearsItsPeers() {
         Stage.play(Shape.plain(5, 1, 1), s -> {
@@ -70,12 +77,14 @@ class OldCopiesTest {
             s.operator.move(DIRECTORY, Stage.ids(s.b, s.c, s.a));
             s.moveAndWait(s.b, s.c, s.a);
             s.recover();
+            long acknowledged = s.commit().version();
 
             s.endChecks();
             s.isolate(s.a);
             putBack.run();
             s.a.start();
-            s.read(s.a, null);
+            Reply.Page alone = s.read(s.a, null);
+            KnownBug.shows("a stale head", () -> assertEquals(acknowledged, alone.head(), "a stale head"));
             s.network.heal();
             s.run(3 * SECOND);
             Stage.assertRefused(s.ask(s.a, s.newRead(null)), ErrorCode.UNAVAILABLE);
@@ -94,6 +103,29 @@ class OldCopiesTest {
                 s.a.boot().engine().calledBy(new Peer(6, s.a.signer().keyCertificate().rank()));
                 s.never(SECOND, "A leads", () -> s.anyLeads(s.a));
             }
+        });
+    }
+
+    /** A known bug: such a cursor is only an index. */
+    @Test
+    void aCursorOfTheFirstReleaseSkipsEventsAfterEveryDiskIsPutBack() {
+        Stage.play(s -> {
+            List<Runnable> putBacks = s.nodes.stream().map(Machine::copyWithBundle).toList();
+            IntStream.range(0, 10).forEach(_ -> s.commit());
+            Request.Feed all = new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 100, 0);
+            Reply.FeedPage page = assertInstanceOf(Reply.FeedPage.class, s.ask(s.a, all));
+
+            s.endChecks();
+            s.nodes.forEach(Machine::kill);
+            putBacks.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            IntStream.range(0, 20).forEach(_ -> s.commit());
+            Machine leader = s.leader(s.nodes);
+            Stage.assertRefused(s.ask(leader, new Request.Feed(s.key, Stage.TENANT, null, 0, page.through(), 100, 0,
+                    page.anchorAt(page.through()))), ErrorCode.BAD_TOKEN);
+            Reply reply = s.ask(leader, new Request.Feed(s.key, Stage.TENANT, null, 0, page.through(), 100, 0));
+            KnownBug.shows("Reply.FeedPage", () -> Stage.assertRefused(reply, ErrorCode.BAD_TOKEN));
+            s.endsDown();
         });
     }
 
