@@ -230,12 +230,16 @@ public final class AdminClient {
         client.call(0, ORDER, record);
     }
 
-    /** Offers a small order with no credential, as a locked-out operator must. False is a refusal of its authority. */
-    public CompletableFuture<Answers<Boolean>> readmit(Collection<Integer> nodes, byte[] record) {
+    /** A node's answer. The outcome is null until it has applied the order, and always from an earlier release. */
+    public record Readmission(boolean authorityIsRefused, @Nullable Outcome outcome) {}
+
+    /** Offers a small order with no credential, as a locked-out operator must. */
+    public CompletableFuture<Answers<Readmission>> readmit(Collection<Integer> nodes, byte[] record) {
         HawserClient keyless = patientFor(nodes).withKey("");
         return Answers.of(nodes,
                 node -> keyless.callAsync(node, READMIT, record)
-                        .handle((_, failure) -> code(failure) != ErrorCode.FORBIDDEN));
+                        .handle((reply, failure) -> new Readmission(code(failure) == ErrorCode.FORBIDDEN,
+                                reply == null || reply.length == 0 ? null : WireReader.leading(reply, Outcome::read))));
     }
 
     private static @Nullable ErrorCode code(@Nullable Throwable failure) {

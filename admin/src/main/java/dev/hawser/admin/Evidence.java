@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * can steer an order, report one that did not happen, or pass off an old copy.
  */
 public final class Evidence {
+    public interface Attempt {
+        /** Returns what a majority says became of the order, or nothing to give it up. */
+        Optional<Outcome> send(SignedCommand command) throws InterruptedException;
+    }
+
     static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     /** A repeated signup may get an outcome of long ago, and so need a third. */
     private static final int MOST_DATES = 3;
@@ -119,18 +124,20 @@ public final class Evidence {
                 "no majority of the directory's members agrees on its log; `hawser status` says why");
     }
 
-    /**
-     * Sends an order until a majority says what became of it. Throws if it is certainly not in the directory. One that has
-     * expired while its signer still waits is dated again by the directory's clock, so a wrong clock stops no order.
-     */
+    /** Sends an order until a majority says what became of it. Throws if it is certainly not in the directory. */
     public Outcome submit(SignedCommand first, Function<SignedCommand, byte[]> sign) throws InterruptedException {
+        return untilInTime(first, command -> Optional.of(submit(command.id(), sign.apply(command)))).orElseThrow();
+    }
+
+    /** One that has expired while its signer still waits is dated again by the directory's clock, so a wrong clock stops no order. */
+    public static Optional<Outcome> untilInTime(SignedCommand first, Attempt attempt) throws InterruptedException {
         SignedCommand command = first;
         for (int dates = 1;; dates++) {
-            Outcome outcome = submit(command.id(), sign.apply(command));
-            if (!Outcome.EXPIRED.equals(outcome.refusal()) || dates == MOST_DATES) {
+            Optional<Outcome> outcome = attempt.send(command);
+            if (outcome.isEmpty() || !Outcome.EXPIRED.equals(outcome.get().refusal()) || dates == MOST_DATES) {
                 return outcome;
             }
-            command = command.renewedAt(outcome.timeMillis());
+            command = command.renewedAt(outcome.get().timeMillis());
         }
     }
 

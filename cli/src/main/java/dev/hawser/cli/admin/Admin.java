@@ -134,7 +134,10 @@ public final class Admin implements AutoCloseable {
     }
 
     private static Outcome applied(Step<Outcome, InterruptedException> order) throws InterruptedException {
-        Outcome outcome = asCommand(order);
+        return applied(asCommand(order));
+    }
+
+    static Outcome applied(Outcome outcome) {
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
         }
@@ -142,10 +145,16 @@ public final class Admin implements AutoCloseable {
     }
 
     /** Tries briefly to tell the directory, which may still be down, what was done without it. */
-    boolean record(Change change) {
+    boolean record(Change change) throws InterruptedException {
+        return record(draft(List.of(change)));
+    }
+
+    boolean record(SignedCommand first) throws InterruptedException {
         try {
-            new AdminClient(client.withTimeout(RECORD_PATIENCE)).order(sign(draft(List.of(change)), RECORD_PATIENCE));
-            return true;
+            return Evidence.untilInTime(first, command -> {
+                new AdminClient(client.withTimeout(RECORD_PATIENCE)).order(sign(command, RECORD_PATIENCE));
+                return evidence.outcome(command.id());
+            }).filter(outcome -> outcome.refusal() == null).isPresent();
         } catch (HawserException unconfirmed) {
             return false;
         }

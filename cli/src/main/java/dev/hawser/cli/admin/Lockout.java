@@ -23,8 +23,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +42,7 @@ public final class Lockout {
     /** Leaves a new admin key in the profile, and a new authority as the only one whose orders count. */
     public static Done carryOut(Path file) throws IOException, InterruptedException {
         new AuthoritySecrets(file).keepForBackups(_ -> true);
-        long index = renewAdminKey(file);
+        long index = renewAdminKey(file, Admin::draft);
         try (Admin admin = Admin.connect(file)) {
             int newest = admin.directory().topology().authorities().size() - 1;
             Authority current = admin.authority();
@@ -63,19 +63,20 @@ public final class Lockout {
     }
 
     /** The order also goes with no credential, because the thief may have revoked the profile's. */
-    private static long renewAdminKey(Path file) throws IOException, InterruptedException {
+    static long renewAdminKey(Path file, Function<List<Change>, SignedCommand> draft)
+            throws IOException, InterruptedException {
         Profile profile = Profile.load(file);
         AuthoritySecrets secrets = new AuthoritySecrets(file);
         BearerKey key = new BearerKey(Passes.newKey(new SecureRandom()));
         Change issue = new Change.IssueCredential(Credential.of(key.hash(), Access.ADMIN, List.of(), "admin"));
         try (HawserClient client = HawserClient.connect(profile.withKey(key.text(0)))) {
             for (Authority held : secrets.read().reversed()) {
-                SignedCommand command = Admin.draft(List.of(issue));
-                Optional<Outcome> outcome = readmit(new AdminClient(client),
-                        new AdminClient(client.withKey(profile.key())), command.id(),
-                        command.sign(Hash.parse(profile.cluster()), held.epoch(), held.signingKey()));
+                Optional<Outcome> outcome = Evidence.untilInTime(draft.apply(List.of(issue)),
+                        command -> readmit(new AdminClient(client),
+                                new AdminClient(client.withKey(profile.key())), command.id(),
+                                command.sign(Hash.parse(profile.cluster()), held.epoch(), held.signingKey())));
                 if (outcome.isPresent()) {
-                    long index = outcome.get().index();
+                    long index = Admin.applied(outcome.get()).index();
                     ProfileFile.update(file, now -> new Profile(now.cluster(), now.seeds(), now.roots(),
                             now.certificate(), key.text(index), now.authorities(), now.retirements()));
                     return index;
@@ -94,11 +95,13 @@ public final class Lockout {
             DirectoryQuorum quorum = calls.quorum();
             // Anyone can crowd out a call with no key. Only the authority can revoke the one that this has.
             var _ = asBefore.offer(quorum.members(), order);
-            Map<Integer, Boolean> taken = Admin.await(calls.readmit(quorum.members(), order)).given();
-            if (quorum.agreed(taken).equals(Optional.of(false))) {
+            Optional<AdminClient.Readmission> agreed = quorum
+                    .agreed(Admin.await(calls.readmit(quorum.members(), order)).given());
+            if (agreed.filter(AdminClient.Readmission::authorityIsRefused).isPresent()) {
                 return Optional.empty();
             }
-            Optional<Outcome> outcome = new Evidence(calls).outcome(id);
+            Optional<Outcome> outcome = agreed.map(AdminClient.Readmission::outcome)
+                    .or(() -> new Evidence(calls).outcome(id));
             if (outcome.isPresent()) {
                 return outcome;
             }

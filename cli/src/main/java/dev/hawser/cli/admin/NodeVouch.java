@@ -30,7 +30,7 @@ public final class NodeVouch extends AdminCommand {
     private boolean acceptLoss;
 
     @Override
-    protected void run(Admin admin) {
+    protected void run(Admin admin) throws InterruptedException {
         ClusterStatus status = admin.survey();
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();

@@ -3,6 +3,8 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
@@ -10,6 +12,7 @@ import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
@@ -161,12 +164,29 @@ class RacingCommandsTest {
     @Test
     void aLeaderWhoseClockIsAnHourAheadStillTakesAnOrderOnce() throws Exception {
         try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
-            SignedCommand late = new SignedCommand(Admin.newOrderId(), "ada",
-                    System.currentTimeMillis() - Duration.ofHours(1).toMillis(), List.of(new Change.Remark("late")));
+            SignedCommand late = hourOld(List.of(new Change.Remark("late")));
             assertEquals(admin.carryOut(late), admin.carryOut(late));
             assertEquals(Arrays.asList(Outcome.EXPIRED, null), admin.calls().audit(1).stream()
                     .filter(each -> each.summary().equals("late")).map(Outcome::refusal).toList());
         }
+    }
+
+    @Test
+    void aSlowClockLosesNoRecordAndKeepsNoOperatorLockedOut() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            assertTrue(admin.record(hourOld(List.of(new Change.Remark("vouched")))));
+            assertNull(admin.calls().audit(1).getLast().refusal());
+
+            String old = Profile.load(cluster.profile).key();
+            Lockout.renewAdminKey(cluster.profile, RacingCommandsTest::hourOld);
+            assertNotEquals(old, Profile.load(cluster.profile).key());
+            cluster.ok("tenant create acme");
+        }
+    }
+
+    private static SignedCommand hourOld(List<Change> changes) {
+        return new SignedCommand(Admin.newOrderId(), "ada", System.currentTimeMillis() - Duration.ofHours(1).toMillis(),
+                changes);
     }
 
     private static String add(OperatedCluster cluster) {

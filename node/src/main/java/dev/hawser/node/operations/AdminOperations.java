@@ -283,8 +283,11 @@ public final class AdminOperations {
             return Reply.Failure.of(ErrorCode.OVERLOADED, "another order without a credential is being checked");
         }
         try {
-            directory.openOrder(record);
-            return order(record);
+            SignedCommand command = directory.openOrder(record);
+            Reply reply = order(record);
+            // An order that was refused has issued no key with which to ask.
+            Outcome outcome = directory.outcome(command.id());
+            return outcome == null ? reply : result(outcome::write);
         } catch (CommandRefusedException refusal) {
             // Every node says what its copy shows, since the caller takes only a majority's word.
             return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(refusal.getMessage()));
