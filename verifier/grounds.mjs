@@ -123,8 +123,8 @@ export class Grounds {
   }
 
   #requireAsManyAsNow({ generation, members }, seals, what) {
-    const newest = [...this.#root.directoryMembers.keys()].reduce((a, b) => (a > b ? a : b), generation);
-    require(newest === generation || this.#countInForce(members, seals) * 2 > this.#root.directoryMembers.get(newest).length,
+    const holders = this.#root.directoryMembers.get(this.#root.directoryGeneration) ?? [];
+    require(generation >= this.#root.directoryGeneration || this.#countInForce(members, seals) * 2 > holders.length,
       `${what} is by fewer nodes than the directory has needed since it grew`);
   }
 

@@ -15,6 +15,7 @@ export class Root {
   version = 0n;
   authorityFloor = 0n;
   shardSigners = 0n;
+  directoryGeneration = 0n;
   keyFloors = new Map();
   authorityKeys = new Map();
   directoryMembers = new Map();
@@ -95,7 +96,8 @@ export class Root {
     this.version = decimal(one('directory-version', '0'));
     this.authorityFloor = decimal(one('authority-floor', '0'));
     this.shardSigners = decimal(one('shard-signers', '0'));
-    for (const onlyForClients of ['directory-generation', 'routes-version']) decimal(one(onlyForClients, '0'));
+    this.directoryGeneration = decimal(one('directory-generation', '0'));
+    decimal(one('routes-version', '0')); // Only clients use it.
     this.keyFloors = table('key-floor', (rank) => (rank === 'removed' ? REMOVED : decimal(rank)));
     this.authorityKeys = table('authority-key', hex);
     this.directoryMembers = table('directory-members', (nodes) => nodes.split(' ').map(decimal));

@@ -8,7 +8,6 @@ import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.TrustChain;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Judges signers by the retirements that a trust root knows. A seal does not say when it was made, so a retired key's
@@ -32,16 +31,16 @@ record Signers(Retirements known) {
     }
 
     /**
-     * A past generation of the directory keeps its keys, so it needs as many signers as the newest does. Otherwise the
-     * node that a cluster grew from could prove anything by itself, for ever.
+     * A past generation of the directory keeps its keys, so it needs as many signers as the one that holds it.
+     * Otherwise the node that a cluster grew from could prove anything by itself, for ever. One that is only ordered sets
+     * no bar, since the holders go on signing until it takes over, which may be never.
      */
     void requireDirectory(TrustChain.Generation generation, List<Seal> seals, String what) {
         requireMajority(generation.voters(), seals, what);
-        known.directoryMembers().entrySet().stream().max(Map.Entry.comparingByKey())
-                .filter(newest -> newest.getKey() > generation.number())
-                .ifPresent(newest -> ProofException.require(
-                        count(generation.voters(), seals) >= Shards.majority(newest.getValue().size()),
-                        what + " is by fewer nodes than the directory has needed since it grew" + REISSUE));
+        List<Integer> holders = known.directoryMembers().getOrDefault(known.directoryGeneration(), List.of());
+        ProofException.require(generation.number() >= known.directoryGeneration()
+                || count(generation.voters(), seals) >= Shards.majority(holders.size()),
+                what + " is by fewer nodes than the directory has needed since it grew" + REISSUE);
     }
 
     /**

@@ -143,6 +143,20 @@ class RetiredKeysTest {
     }
 
     @Test
+    void aRootFromWhileTheDirectoryWasGrowingTakesWhatItsHoldersSignLater() throws Exception {
+        List<Integer> alone = List.of(11);
+        world.moveDirectory(alone, founders);
+        Retirements known = world.retirements(Map.of());
+        Retirements growing = new Retirements(known.version(), 0, Map.of(), known.authorityKeys(),
+                Map.of(0, founders, 1, alone, 2, NEWCOMERS), 1);
+        verifiers.assertHolds(growing, receipt(members));
+
+        // The growth is called off before it begins.
+        world.moveDirectory(3, List.of(12), alone);
+        verifiers.assertHolds(growing, receipt(members));
+    }
+
+    @Test
     void aNodeThatOnceHeldAShardAloneProvesNothingUnderTheOldAttestationOnceShardsHaveGrown() throws Exception {
         List<Integer> alone = List.of(11);
         Topology founded = world.genesis.topology();

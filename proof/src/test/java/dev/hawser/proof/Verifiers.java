@@ -74,6 +74,7 @@ record Verifiers(Path dir, Hash cluster) {
         if (!known.equals(Retirements.NONE)) {
             lines.add("directory-version = " + known.version());
             lines.add("authority-floor = " + known.authorityFloor());
+            lines.add("directory-generation = " + known.directoryGeneration());
             lines.add("shard-signers = " + known.shardSigners());
         }
         known.keyFloors().forEach((node, floor) -> lines.add("key-floor = " + node + " " + floor));

@@ -152,7 +152,11 @@ final class World {
 
     /** Moves the directory, with a checkpoint by {@code signers}, and returns the delta that shows it. */
     Delta moveDirectory(List<Integer> to, List<Integer> signers) {
-        Configuration configuration = new Configuration(directoryGeneration, directoryMembers, directoryGeneration + 1,
+        return moveDirectory(directoryGeneration + 1, to, signers);
+    }
+
+    Delta moveDirectory(int generation, List<Integer> to, List<Integer> signers) {
+        Configuration configuration = new Configuration(directoryGeneration, directoryMembers, generation,
                 to, false,
                 Configuration.nodesOf(directoryMembers, to).stream().map(node -> new Configuration.Member(node, 0, 0))
                         .toList());
@@ -163,7 +167,7 @@ final class World {
         membershipProofs
                 .add(new MembershipProof(learners.header(), (ControlEntry) learners.body(), List.of(order.header()),
                         delta.checkpoint()));
-        directoryGeneration++;
+        directoryGeneration = generation;
         directoryMembers = to;
         return delta;
     }
