@@ -40,13 +40,16 @@ public record Warrant(List<KeyCertificate> successions, Id128 challenge, String 
                 signer.signingKey().sign(digest(cluster, node, challenge, operation, body)));
     }
 
-    /** Whether it is for this node, from the newest authority that the node knows or from one that follows from it. */
+    /**
+     * Whether it is for this node, from the newest authority that the node knows or from one that follows from it by
+     * rotations. A restore's may be a drill's, and a real one has nodes of its own.
+     */
     public boolean holds(Hash cluster, int node, AuthorityKey newestKnown) {
         VerifyingKey signer = newestKnown.key();
         int epoch = newestKnown.epoch();
         for (KeyCertificate next : successions) {
             if (next.node() == 0 && next.rank() == KeyRank.of(epoch + 1, 0)) {
-                if (!signer.signed(next.digest(cluster), next.signature())) {
+                if (next.marksEra(signer) || !signer.signed(next.digest(cluster), next.signature())) {
                     return false;
                 }
                 signer = next.key();

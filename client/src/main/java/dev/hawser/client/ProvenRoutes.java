@@ -9,6 +9,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Founding;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * It may be old. Whether a node in it is still a member is for {@link Rounds} to find out. Immutable.
  */
 final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
+    /** Nothing in a proof tells a drill from the real restore, and a profile is refreshed after that in any case. */
+    private static final String OTHER_ERA = "it is from a restore that the profile does not know of";
+
     final DirectoryHead head;
     final ClusterMap map;
     final Reply.Routes routes;
@@ -136,6 +140,9 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
         known.authorityKeys().forEach((epoch, key) -> ProofException.require(
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
                 "it names another authority " + epoch));
+        ProofException.require(known.authorityKeys().isEmpty() || chain.eraEpoch() == 0 || known.authorityKeys()
+                .keySet().stream().anyMatch(epoch -> epoch >= chain.eraEpoch() && epoch < authorities.size()),
+                OTHER_ERA);
         requireNotSuperseded(certificate.generation());
         TrustChain.Generation signers = signers(chain, certificate.generation(), proof.membershipProofs());
         requireMajorityInForce(signers, certificate.seals());
@@ -158,8 +165,9 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
         int used = certificate.seals().stream()
                 .filter(seal -> isInForce(seal) && signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
+        int taken = Math.min(Math.max(used, chain.eraEpoch()) + 1, authorities.size());
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
-                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)),
+                learn(known, nextMap, authorities.subList(0, taken), List.of(signers)),
                 new RoutesProof(null, proof.successions(), handoversTo(signers, chain, proof), certificate, null),
                 steps);
     }
@@ -207,6 +215,11 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
         TrustChain.Generation reached = new TrustChain.Generation(start, givers);
         for (MembershipProof membershipProof : membershipProofs.subList(first, last + 1)) {
             requireMajorityInForce(reached, membershipProof.checkpoint().seals());
+            // A restore's handover is under the authority before it, and only its members' floors show the era's.
+            ProofException.require(membershipProof.controlEntry().configuration().members().stream()
+                    .map(Configuration.Member::keyFloor).allMatch(floor -> floor == KeyRank.NONE_VALID
+                            || KeyRank.authority(floor) < chain.authorities().size()),
+                    OTHER_ERA);
             reached = chain.follow(reached, membershipProof);
         }
         return reached;

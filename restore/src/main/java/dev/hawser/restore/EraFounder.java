@@ -56,7 +56,8 @@ import org.jspecify.annotations.Nullable;
  * key, and the order retires those keys too. No client or verifier needs a rule for restores: journal/restore.md.
  *
  * <p>The era has an authority of its own, which enrols its nodes. Two restores from copies of one archive give their
- * nodes the same ids and ranks, and only that tells a drill from the real one.
+ * nodes the same ids and ranks, and only that tells a drill from the real one. Verifiers must follow the way to it, and
+ * a cluster that still runs must not, so the way is {@linkplain KeyCertificate#marksEra marked}.
  */
 public final class EraFounder {
     /** For rotations that never reached the archive. Each adds a line for every node to the revocation list. */
@@ -92,7 +93,12 @@ public final class EraFounder {
 
     /** Of the new nodes' keys. */
     public long keyRank() {
-        return KeyRank.of(authority + 1, keyEpoch);
+        return KeyRank.of(heirEpoch(), keyEpoch);
+    }
+
+    /** The epoch of the era's authority. The one before it is the mark. */
+    public int heirEpoch() {
+        return authority + 2;
     }
 
     /** The key of the era's authority. */
@@ -142,7 +148,9 @@ public final class EraFounder {
         // All in one order, since the old cluster refuses that whole, and would take the authority by itself.
         List<Change> changes = new ArrayList<>(List.of(
                 new Change.PublishAuthority(
-                        AuthorityKey.ofEra(cluster, authorityKey, authority + 1, heir().publicKey(), root)),
+                        AuthorityKey.ofEra(cluster, authorityKey, authority + 1, authorityKey.publicKey(), root)),
+                new Change.PublishAuthority(
+                        AuthorityKey.ofEra(cluster, authorityKey, heirEpoch(), heir().publicKey(), root)),
                 new Change.BeginEra(era)));
         nodes.forEach(node -> changes.add(new Change.RetireKeys(node.id(), keyRank())));
         changes.addAll(also);

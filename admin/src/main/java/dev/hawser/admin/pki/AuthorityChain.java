@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 public final class AuthorityChain {
     private AuthorityChain() {}
 
-    /** Whether the list starts with the genesis's authority, each certifies the next, and {@code held} is among them. */
+    /** Whether the list starts with the genesis's authority, each certifies the next, and {@code held} is among them, in the last era. */
     public static boolean holds(Genesis genesis, List<AuthorityKey> authorities, Authority held) {
         if (authorities.size() <= held.epoch()
                 || !Arrays.equals(authorities.getFirst().certificate(), genesis.authority().certificate())
@@ -24,13 +24,13 @@ public final class AuthorityChain {
             return false;
         }
         return IntStream.range(1, authorities.size())
-                .allMatch(epoch -> follows(genesis, authorities.get(epoch - 1), authorities.get(epoch)));
+                .allMatch(epoch -> follows(genesis, authorities.get(epoch - 1), authorities.get(epoch), held));
     }
 
-    private static boolean follows(Genesis genesis, AuthorityKey earlier, AuthorityKey later) {
+    private static boolean follows(Genesis genesis, AuthorityKey earlier, AuthorityKey later, Authority held) {
         KeyCertificate succession = later.succession();
         return succession != null && earlier.key().signed(succession.digest(genesis.cluster()), succession.signature())
-                && (later.isOfEraAfter(earlier.key()) || certifies(earlier, later));
+                && ((later.epoch() <= held.epoch() && later.isOfEraAfter(earlier.key())) || certifies(earlier, later));
     }
 
     private static boolean certifies(AuthorityKey earlier, AuthorityKey later) {

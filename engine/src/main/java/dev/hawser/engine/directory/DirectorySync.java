@@ -1,6 +1,7 @@
 package dev.hawser.engine.directory;
 
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -97,7 +98,14 @@ public final class DirectorySync {
         }
         backfill.offer(deltas);
         handovers.offer(from, deltas);
-        return accept(deltas.stream().takeWhile(delta -> isOld(delta) || chain.admits(delta)).toList());
+        return accept(deltas.stream().takeWhile(delta -> isOld(delta) || (chain.admits(delta) && !endsOwnEra(delta)))
+                .toList());
+    }
+
+    /** An era has none of the nodes from before it, so this node has no use for one. It may be a drill's. */
+    private boolean endsOwnEra(Delta delta) {
+        return loop.directory.topology().hasNode(loop.self()) && delta.entries().getLast().position()
+                .term() >>> Era.TERM_BITS > loop.directory.position().term() >>> Era.TERM_BITS;
     }
 
     private boolean isOld(Delta delta) {

@@ -55,7 +55,7 @@ public final class ClusterRestorer {
             throw lacks(newest, held);
         }
         founder = new EraFounder(archived, newest, key, new SecureRandom());
-        authority = Authority.of(newest + 1, founder.heir());
+        authority = Authority.of(founder.heirEpoch(), founder.heir());
     }
 
     private static RestoreException lacks(int epoch, List<Authority> held) {

@@ -12,6 +12,14 @@ public record KeyCertificate(int node, long rank, VerifyingKey key, byte[] signa
         return new KeyCertificate(node, rank, key, authority.sign(digest(cluster, node, rank, key)));
     }
 
+    /**
+     * For an authority's succession: whether it names that authority's own key again. Only a restore does so, on the way
+     * to its era's authority, whose endorsement is then good for no other way.
+     */
+    public boolean marksEra(VerifyingKey predecessor) {
+        return key.equals(predecessor);
+    }
+
     public Hash digest(Hash cluster) {
         return digest(cluster, node, rank, key);
     }

@@ -24,6 +24,7 @@ public final class TrustChain {
     private final Hash cluster;
     private final List<VerifyingKey> authorities = new ArrayList<>();
     private final SealChecker checker;
+    private int eraEpoch;
 
     /** {@code firstAuthority} comes from a genesis that hashes to {@code cluster}. */
     public TrustChain(Hash cluster, VerifyingKey firstAuthority, List<KeyCertificate> successions,
@@ -35,6 +36,7 @@ public final class TrustChain {
             ProofException.require(next.node() == 0 && next.rank() == KeyRank.of(epoch, 0)
                     && library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster), next.signature()),
                     "authority " + epoch + " is not signed by the one before it");
+            eraEpoch = next.marksEra(authorities.getLast()) ? epoch + 1 : eraEpoch;
             authorities.add(next.key());
         }
         checker = new SealChecker(cluster, epoch -> epoch < authorities.size() ? authorities.get(epoch) : null,
@@ -44,6 +46,11 @@ public final class TrustChain {
     /** By epoch. */
     public List<VerifyingKey> authorities() {
         return List.copyOf(authorities);
+    }
+
+    /** The epoch of the authority that the newest restore made, or 0. */
+    public int eraEpoch() {
+        return eraEpoch;
     }
 
     /** The generation that a majority of {@code from} handed the directory to. */

@@ -109,6 +109,15 @@ public final class Archivist {
         List.copyOf(world.machines()).forEach(world::scrap);
         world.archive.heal();
         world.archive.set(FaultyStore.Fault.SHORT_LISTING, 0.5);
+        Restored restored = found();
+        restored.publish(world.archive, dice);
+        world.trace(() -> "restored at " + restored.cuts().stream().map(cut -> cut.end().index()).toList());
+        world.restore(restored);
+        operator.restored();
+    }
+
+    /** Signs an era from the archive, and starts nothing. */
+    public Restored found() {
         ArchivedDirectory archived = EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE);
         require(Shards.DIRECTORY, archived.directory().position(), archived.damage());
         CutFinder finder = new CutFinder(archived, Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
@@ -119,14 +128,10 @@ public final class Archivist {
         EraFounder founder = new EraFounder(archived, authority, world.keys.authority(authority), dice);
         List<NodeSpec> nodes = IntStream.range(0, world.shape.nodes())
                 .mapToObj(at -> Keys.spec(founder.firstNodeId() + at)).toList();
-        world.keys.replaceAuthority(authority + 1, founder.heir());
-        Restored restored = founder.found(nodes, node -> world.keys.signer(node, founder.keyRank()), new byte[0], cuts,
-                List.of(SET), "operator",
-                0);
-        restored.publish(world.archive, dice);
-        world.trace(() -> "restored at " + cuts.stream().map(cut -> cut.end().index()).toList());
-        world.restore(restored);
-        operator.restored();
+        world.keys.replaceAuthority(authority + 1, world.keys.authority(authority));
+        world.keys.replaceAuthority(founder.heirEpoch(), founder.heir());
+        return founder.found(nodes, node -> world.keys.signer(node, founder.keyRank()), new byte[0], cuts, List.of(SET),
+                "operator", 0);
     }
 
     private void require(int shard, LogPosition end, @Nullable String damage) {

@@ -13,6 +13,8 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.Eras;
 import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.peer.message.Delta;
@@ -25,6 +27,7 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
@@ -113,6 +116,25 @@ class PinnedDirectoryTest {
                     () -> s.e.boot().engine().directory().position().equals(s.world.history.directory().position())));
             s.e.wipe();
             s.e.start();
+        });
+    }
+
+    /** Its checkpoint is by keys that the real authority enrolled, and it would remove every node. */
+    @Test
+    void aMemberCannotGiveItsPeersTheEraOfADrill() {
+        Stage.play(s -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            archivist.flushAll();
+            s.settle();
+            archivist.flushAll();
+            Delta era = archivist.found().deltas().getLast();
+            Directory copy = s.e.boot().engine().directory();
+            assertTrue(copy.isNext(era));
+            s.deliver(s.d, s.e, new Message.Deltas(List.of(era)));
+            s.run(SECOND);
+            assertEquals(Eras.NONE, copy.eras());
         });
     }
 
