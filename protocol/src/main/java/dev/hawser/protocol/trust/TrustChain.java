@@ -36,7 +36,7 @@ public final class TrustChain {
             ProofException.require(next.node() == 0 && next.rank() == KeyRank.of(epoch, 0)
                     && library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster), next.signature()),
                     "authority " + epoch + " is not signed by the one before it");
-            eraEpoch = next.marksEra(authorities.getLast()) ? epoch + 1 : eraEpoch;
+            eraEpoch = next.marksEra(authorities.get(epoch - 1)) ? epoch + 1 : eraEpoch;
             authorities.add(next.key());
         }
         checker = new SealChecker(cluster, epoch -> epoch < authorities.size() ? authorities.get(epoch) : null,
