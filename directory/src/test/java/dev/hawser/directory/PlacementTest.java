@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,20 +32,28 @@ class PlacementTest {
     }
 
     private static void assertSound(Topology topology) {
-        assertSound(topology, false);
+        assertSound(topology, _ -> Math.min(5, topology.active().size()));
     }
 
-    /** With {@code lopsided} zones, a shard may have four members, if no zone has three of them. */
-    private static void assertSound(Topology topology, boolean lopsided) {
-        Spread spread = new Spread(topology);
+    private static void assertSound(Topology topology, IntUnaryOperator sizeOfShard) {
         Set<Integer> active = topology.active().stream().map(NodeSpec::id).collect(Collectors.toSet());
-        spread.sets().forEach(set -> {
-            boolean keptSmall = lopsided && set.size() == 4
-                    && set.stream().map(node -> topology.node(node).spec().zone()).distinct().count() == 3;
-            assertEquals(keptSmall ? 4 : Math.min(5, active.size()), Set.copyOf(set).size());
+        topology.shards().forEach(shard -> {
+            List<Integer> set = topology.placement(shard).target();
+            assertEquals(sizeOfShard.applyAsInt(shard), Set.copyOf(set).size());
             assertTrue(active.containsAll(set));
         });
-        assertTrue(spread.mostInOneZone() <= zoneLimit(topology));
+        assertTrue(new Spread(topology).mostInOneZone() <= zoneLimit(topology));
+    }
+
+    /** The most members that a shard can have now. Among three zones none may gain a third seat, or lose one that it had. */
+    private static int room(Topology before, int shard, Topology now) {
+        Map<String, Long> zones = now.active().stream()
+                .collect(Collectors.groupingBy(NodeSpec::zone, Collectors.counting()));
+        return (int) Math.min(5, zones.entrySet().stream().mapToLong(zone -> {
+            long had = before.placement(shard).target().stream()
+                    .filter(node -> before.node(node).spec().zone().equals(zone.getKey())).count();
+            return zones.size() < 3 ? zone.getValue() : Math.min(zone.getValue(), Math.max(2, had));
+        }).sum());
     }
 
     @Property(tries = 150)
@@ -110,11 +119,13 @@ class PlacementTest {
             if (cluster.topology().placement(Shards.DIRECTORY).moving()) {
                 cluster.commit(cluster.settled(Shards.DIRECTORY));
             }
+            Topology next = cluster.topology();
+            now.shards().forEach(shard -> assertTrue(next.placement(shard).target().size() >= Math
+                    .min(now.placement(shard).target().size(), room(now, shard, next)), "a seat was given up"));
         }
-        assertNull(cluster.run(Planner.rebalance(cluster.topology(), Set.of(), _ -> 1)));
-        assertSound(cluster.topology(), cluster.topology().active().stream()
-                .collect(Collectors.groupingBy(NodeSpec::zone, Collectors.counting())).values().stream()
-                .filter(size -> size == 1).count() == 2);
+        Topology last = cluster.topology();
+        assertNull(cluster.run(Planner.rebalance(last, Set.of(), _ -> 1)));
+        assertSound(cluster.topology(), shard -> room(last, shard, last));
         assertEquals(List.of(), Planner.rebalance(cluster.topology(), Set.of(), _ -> 1));
     }
 

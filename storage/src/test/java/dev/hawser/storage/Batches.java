@@ -47,9 +47,13 @@ final class Batches {
     }
 
     private static Seal seal(Hash statement) {
-        return SIGNER.seal(
-                IntStream.range(0, 32).mapToObj(leaf -> leaf == 0 ? statement : new Hash(leaf, -1, -2, -3)).toList())
-                .getFirst();
+        return seals(List.of(statement)).getFirst();
+    }
+
+    private static List<Seal> seals(List<Hash> statements) {
+        return SIGNER.seal(IntStream.range(0, 32)
+                .mapToObj(leaf -> leaf < statements.size() ? statements.get(leaf) : new Hash(leaf, -1, -2, -3))
+                .toList());
     }
 
     static LogPosition origin(int shard) {
@@ -98,6 +102,13 @@ final class Batches {
             last = entries.getLast().position();
         }
         return new SealedBatch(entries, seal(last.hash()));
+    }
+
+    /** The same runs under one signature, which the log then stores once. */
+    static List<SealedBatch> flush(List<SealedBatch> runs) {
+        List<Seal> seals = seals(runs.stream().map(run -> run.last().hash()).toList());
+        return IntStream.range(0, runs.size()).mapToObj(at -> new SealedBatch(runs.get(at).entries(), seals.get(at)))
+                .toList();
     }
 
     /** A block, and the batches that its entries must be read back as. */

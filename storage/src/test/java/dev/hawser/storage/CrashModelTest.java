@@ -80,7 +80,7 @@ class CrashModelTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
+    @ValueSource(longs = {1, 2, 3})
     void powerMayFailAtEveryDiskOperation(long seed) throws IOException {
         for (int changes = 0;; changes++) {
             Workload work = new Workload(seed);

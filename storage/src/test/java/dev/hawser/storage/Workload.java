@@ -32,6 +32,8 @@ final class Workload {
     private final Set<LogPosition> everCommitted = new HashSet<>();
     /** With an odd seed, the store gets only what release 0.1.0 wrote. */
     private final boolean withBlocks;
+    /** With each third seed, runs that follow each other share a seal. */
+    private final boolean withFlushes;
     private long term = 1;
 
     Workload(long seed) throws IOException {
@@ -39,6 +41,7 @@ final class Workload {
         random = new SplittableRandom(seed);
         batches = new Batches(seed);
         withBlocks = seed % 2 == 0;
+        withFlushes = seed % 3 == 0;
     }
 
     void run(int operations) {
@@ -47,6 +50,8 @@ final class Workload {
             int choice = random.nextInt(200);
             if (choice < 15 && withBlocks) {
                 appendBlock();
+            } else if (choice < 30 && withFlushes) {
+                appendFlush();
             } else if (choice < 50) {
                 append(shard);
             } else if (choice < 55) {
@@ -91,6 +96,20 @@ final class Workload {
             node.store.append(batch);
         }
         wrote(model.with(shard.plus(batch)));
+    }
+
+    private void appendFlush() {
+        List<SealedBatch> runs = new ArrayList<>();
+        Model planned = model;
+        for (int count = random.nextInt(2, 5); count > 0; count--) {
+            Model.Shard shard = planned.shard(Model.SHARDS.get(random.nextInt(Model.SHARDS.size())));
+            runs.add(batches(shard));
+            planned = planned.with(shard.plus(runs.getLast()));
+        }
+        for (SealedBatch run : Batches.flush(runs)) {
+            node.store.append(run);
+            wrote(model.with(model.shard(run.shard()).plus(run)));
+        }
     }
 
     /** As a follower does: some shards' entries are refused, and other writes come between those that are taken. */

@@ -1,5 +1,7 @@
 package dev.hawser.sim.checks;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
+
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
@@ -7,8 +9,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
-import dev.hawser.archive.store.FaultyStore.Fault;
-import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.engine.loop.Settings;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -34,7 +35,7 @@ final class ReadYourWrites extends Check {
     @Override
     public void answered(Call call, Reply reply) {
         if (call.request instanceof Request.Read read && reply instanceof Reply.Page page) {
-            checkPage(call, read, page);
+            checkPage(call, read, page, call.boot.archiveReadNanos() > Settings.DEFAULT_FAILURE_MILLIS * MILLI);
             world.reach(read.token() == null ? Landmark.FRESH_READ : Landmark.TOKEN_READ, call.boot);
         } else if (call.request instanceof Request.Feed feed && reply instanceof Reply.FeedPage page) {
             checkFeed(call, feed, page);
@@ -49,13 +50,14 @@ final class ReadYourWrites extends Check {
     @Override
     public void returned(Invocation call, Reply reply) {
         if (call.request instanceof Request.Read read && !(reply instanceof Reply.Failure)) {
-            checkPage(call, read, (Reply.Page) reply);
+            checkPage(call, read, (Reply.Page) reply, false);
         } else if (call.request instanceof Request.Feed feed && !(reply instanceof Reply.Failure)) {
             checkFeed(call, feed, (Reply.FeedPage) reply);
         }
     }
 
-    private void checkPage(Invocation call, Request.Read read, Reply.Page page) {
+    /** {@code isLate}: this very read has waited a failure timeout for the archive, so it may end with any append. */
+    private void checkPage(Invocation call, Request.Read read, Reply.Page page, boolean isLate) {
         int shard = tenant(read.tenant()).shards().shardOf(read.stream());
         Token token = read.token() == null
                 ? null
@@ -72,9 +74,11 @@ final class ReadYourWrites extends Check {
                 .filter(event -> read.from() == 0
                         || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))
                 .toList();
-        List<StoredEvent> expected = wanted.stream().limit(isFull(page) || mayHaveYielded(shard, page)
-                ? Math.min(read.limit(), page.events().size())
-                : read.limit()).toList();
+        int given = page.events().size();
+        boolean mayEnd = (isFull(page) || isLate) && given > 0 && given < wanted.size()
+                && wanted.get(given - 1).index() != wanted.get(given).index();
+        List<StoredEvent> expected = wanted.stream().limit(mayEnd ? Math.min(read.limit(), given) : read.limit())
+                .toList();
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
         require(page.next() == (expected.size() < wanted.size() ? wanted.get(expected.size()).version() : 0),
                 () -> call + " goes on at " + page.next() + ", after " + expected);
@@ -88,20 +92,6 @@ final class ReadYourWrites extends Check {
     private static boolean isFull(Reply.Page page) {
         return page.events().stream().mapToLong(stored -> 256 + stored.event().size())
                 .sum() >= Limits.PAGE_BYTES;
-    }
-
-    /** So may one that has read an event from a slow archive. */
-    private boolean mayHaveYielded(int shard, Reply.Page page) {
-        return world.archive.count(Fault.SLOW) > 0 && page.events().stream()
-                .anyMatch(event -> event.index() <= archivedThrough(shard));
-    }
-
-    private long archivedThrough(int shard) {
-        return history.log(shard).stream().map(fact -> fact.entry.body())
-                .mapToLong(body -> body instanceof ControlEntry control && control.archived() != null
-                        ? control.archived().through()
-                        : 0)
-                .max().orElse(0);
     }
 
     /** A listing has each stream in its range that was committed before the call, and invents none. */

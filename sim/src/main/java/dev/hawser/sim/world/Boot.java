@@ -52,6 +52,7 @@ public final class Boot implements Platform {
     private final LeaseClock clock;
     private final List<Runnable> whilePaused = new ArrayList<>();
     private final List<String> alarms = new ArrayList<>();
+    private final List<String> raised = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
     private @Nullable Engine engine;
     private @Nullable WatchedStore store;
@@ -138,6 +139,11 @@ public final class Boot implements Platform {
 
     public List<String> alarms() {
         return alarms;
+    }
+
+    /** With those that have been withdrawn. */
+    public List<String> alarmsEverRaised() {
+        return raised;
     }
 
     public List<String> logged() {
@@ -232,7 +238,12 @@ public final class Boot implements Platform {
 
     @Override
     public long nanos() {
-        return clock.nanos() + (owedBeforeRead < 0 ? 0 : world.archiveDelayNanos - owedBeforeRead);
+        return clock.nanos() + archiveReadNanos();
+    }
+
+    /** For how long the read that is running has waited for the archive, or 0 if none is. */
+    public long archiveReadNanos() {
+        return owedBeforeRead < 0 ? 0 : world.archiveDelayNanos - owedBeforeRead;
     }
 
     private long monotonicNanos() {
@@ -360,6 +371,7 @@ public final class Boot implements Platform {
     public void alarm(String message) {
         world.trace(() -> this + " raises an alarm: " + message);
         alarms.add(message);
+        raised.add(message);
         if (message.contains("another process")) {
             world.reach(Landmark.TWIN_DISPLACED, this);
         }
