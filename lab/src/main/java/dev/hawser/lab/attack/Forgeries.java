@@ -19,11 +19,14 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * peers and shards that it was founded with: {@code Forgeries NODE.CONF unsealed|sealed|garbled[,...] VOLLEYS...} If the
  * node is removed meanwhile, it goes on dialling.
  */
-final class Forgeries implements Volleys.Sender {
+public final class Forgeries implements Volleys.Sender {
     private enum Kind {
         /** Has another entry's signature. */
         UNSEALED,
@@ -65,18 +68,37 @@ final class Forgeries implements Volleys.Sender {
     }
 
     public static void main(String[] args) throws Exception {
-        NodeKeys keys = StolenLink.keysOf(Path.of(args[0]));
-        List<Kind> kinds = Stream.of(args[1].toUpperCase(Locale.ROOT).split(",", -1)).map(Kind::valueOf).toList();
-        NodeConfig config = NodeConfig.load(Path.of(args[0]));
+        Path file = Path.of(args[0]);
+        NodeConfig config = NodeConfig.load(file);
         Topology topology = config.bundle().genesis(config.cluster()).topology();
-        List<Integer> shards = topology.hostedShards(config.node()).stream().filter(shard -> shard != Shards.DIRECTORY)
-                .toList();
-        Volleys volleys = Volleys.parse(List.of(args).subList(2, args.length))
-                .at(topology.shardPeers(config.node()).stream().map(peer -> topology.node(peer).spec().peer())
-                        .toList());
+        System.out.println(fire(Volleys.parse(List.of(args).subList(2, args.length)),
+                Stream.of(args[1].toUpperCase(Locale.ROOT).split(",", -1)).map(Kind::valueOf).toList(), file, topology,
+                peer -> topology.node(peer).spec().peer()));
+    }
+
+    /** Sends every kind to the node's shard peers, from the next whole second on. Returns how many frames. */
+    public static long sendFor(int seconds, int rate, Path nodeConfig, Topology topology, IntFunction<String> addressOf)
+            throws IOException, InterruptedException {
+        return fire(new Volleys(rate, System.currentTimeMillis() / 1000 + 1 - seconds, seconds, 1, List.of()),
+                List.of(Kind.values()), nodeConfig, topology, addressOf);
+    }
+
+    private static long fire(Volleys volleys, List<Kind> kinds, Path nodeConfig, Topology topology,
+            IntFunction<String> addressOf) throws IOException, InterruptedException {
+        NodeKeys keys = StolenLink.keysOf(nodeConfig);
+        int node = NodeConfig.load(nodeConfig).node();
+        List<Integer> shards = topology.hostedShards(node).stream().filter(shard -> shard != Shards.DIRECTORY).toList();
+        if (shards.isEmpty()) {
+            return 0;
+        }
         EventLoopGroup loops = Sockets.loops("forger", 2);
-        System.out.println(volleys.fire(peer -> new Forgeries(kinds, shards, keys.signer(),
-                () -> StolenLink.open(loops.next(), keys, peer))));
+        try {
+            return volleys.at(topology.shardPeers(node).stream().map(addressOf::apply).toList()).fire(
+                    peer -> new Forgeries(kinds, shards, keys.signer(),
+                            () -> StolenLink.open(loops.next(), keys, peer)));
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     @Override

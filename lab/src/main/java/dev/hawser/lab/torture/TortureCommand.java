@@ -17,6 +17,8 @@ import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.load.Caller;
 import dev.hawser.lab.torture.load.RestoreAudit;
 import dev.hawser.lab.torture.load.Workload;
+import dev.hawser.lab.torture.rig.Health;
+import dev.hawser.lab.torture.rig.MachineWatch;
 import dev.hawser.lab.torture.rig.Rig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +69,9 @@ public final class TortureCommand extends VerdictCommand {
     @Option(names = "--s3", description = "The same, with an S3 server of its own that takes 150 ms for each call.")
     boolean s3;
 
+    @Option(names = "--put-back", description = "With no archive: the run ends with every data folder put back from a copy.")
+    boolean putBack;
+
     @Option(names = "--scenario", paramLabel = "NAME", description = "Fixed faults instead, at the size that they need: ${COMPLETION-CANDIDATES}.")
     @Nullable
     Scenario scenario;
@@ -91,13 +96,16 @@ public final class TortureCommand extends VerdictCommand {
         s3 |= faults != null && faults.stream().anyMatch(FaultKind::needsS3);
         archive |= s3 || scenario == Scenario.ARCHIVE
                 || (faults != null && faults.stream().anyMatch(FaultKind::needsArchive));
+        putBack |= scenario == Scenario.OPERATIONS && !archive;
+        require(!putBack || !archive, "--put-back is for a run with no archive");
         // The shim knows a node's files by the paths that the kernel reports.
         Path folder = (dir == null ? Files.createTempDirectory("hawser-torture-") : Files.createDirectories(dir))
                 .toRealPath();
         Path history = folder.resolve("history.jsonl");
         terminal().note("Seed %d: %d nodes and %d shards in %s".formatted(seed, nodeCount, shardCount, folder));
         try (Recorder recorder = new Recorder(history);
-                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, archive, s3, terminal()::note)) {
+                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, archive, s3, terminal()::note);
+                MachineWatch _ = new MachineWatch(rig.folder, recorder)) {
             rig.cluster.up(terminal()::progress);
             torture(rig, recorder, appendRate);
             recorder.add(new Line.End(recorder.source(), recorder.now()));
@@ -136,6 +144,9 @@ public final class TortureCommand extends VerdictCommand {
                 if (archive) {
                     endWithRestore(rig, workload, recorder);
                     return;
+                } else if (putBack) {
+                    endWithPutBack(rig, workload, recorder);
+                    return;
                 }
             }
         }
@@ -158,6 +169,35 @@ public final class TortureCommand extends VerdictCommand {
             terminal().note("The archive was verified and restored.");
         } catch (CliException failure) {
             recorder.stuck("no restore: " + failure.getMessage());
+        }
+    }
+
+    /** The copies lack one append to each stream, and a move. */
+    private void endWithPutBack(Rig rig, Workload workload, Recorder recorder)
+            throws IOException, InterruptedException {
+        terminal().progress("putting every disk back");
+        try {
+            rig.buryRemoved();
+            rig.cluster.stopAll();
+            for (int node : rig.members()) {
+                rig.copyDisk(node);
+            }
+            rig.cluster.start(rig.members(), _ -> {});
+            RestoreAudit audit = workload.writeWhatARestoreLoses();
+            new InProcess(rig.cluster.adminProfile()).run("", "shards", "move", "--count", "" + rig.shards());
+            rig.recordChains(recorder);
+            rig.putBackEveryDisk();
+            try (Admin admin = Admin.connect(rig.cluster.adminProfile()); HawserClient client = rig.cluster.connect()) {
+                String wrong = Health.await(admin, Nemesis.RECOVERY_LIMIT);
+                if (wrong != null) {
+                    throw CliException.failed(wrong);
+                }
+                audit.checkPutBack(client);
+                new InProcess(rig.cluster.adminProfile()).run("", "keys", "rotate", "--all");
+            }
+            terminal().note("Every disk was put back, and the cluster went on from there.");
+        } catch (CliException failure) {
+            recorder.stuck("no way on from the copies: " + failure.getMessage());
         }
     }
 

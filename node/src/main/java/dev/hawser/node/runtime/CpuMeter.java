@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@link MachineLoad} from Linux's {@code /proc}. One thread samples, and any may read. */
-final class CpuMeter {
+public final class CpuMeter {
     static final long PERIOD_MILLIS = 200;
     /** {@code /proc/stat} counts in hundredths of a second on every architecture that Java runs on. */
     private static final long TICK_NANOS = 10_000_000;
@@ -40,16 +40,16 @@ final class CpuMeter {
      * @param root the folder that holds {@code proc} and {@code sys}
      * @param compilers the folders of the compiler's threads that give way
      */
-    CpuMeter(Path root, List<Path> compilers) {
+    public CpuMeter(Path root, List<Path> compilers) {
         this.root = root;
         this.compilers = compilers;
     }
 
-    MachineLoad load() {
+    public MachineLoad load() {
         return load;
     }
 
-    void sample(long now) {
+    public void sample(long now) {
         try {
             Totals totals = read(now);
             if (last != null) {

@@ -113,7 +113,8 @@ public final class Checker {
         history.all(Line.Export.class).forEach(
                 export -> ExportRules.check(export, logsIn(new Line.Scope(export.tenant(), null)), violations));
         IsolationRules.check(history, violations);
-        PlannedWorkRules.check(history, violations);
+        PlannedWorkRules planned = new PlannedWorkRules(history);
+        history.lines().forEach(line -> planned.check(line, violations));
         ReplicaRules.checkIndexes(logs.values(), history.tenants(), violations);
         history.all(Line.Copy.class).forEach(copy -> ReplicaRules.checkCopy(copy, log(copy.stream()), violations));
         ReplicaRules.checkChains(history.all(Line.Chain.class), violations);

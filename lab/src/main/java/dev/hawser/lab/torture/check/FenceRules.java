@@ -28,8 +28,9 @@ final class FenceRules {
         }
         for (Line.Read read : log.reads) {
             if (read.call().ok()) {
-                // Any member may answer a token read from its own log.
-                needsMajority(read.call(), read.query().token() == null ? read.call().start() : 0, read);
+                // Any member may answer a token read from its own log, for a while.
+                needsMajority(read.call(),
+                        read.call().start() - (read.query().token() == null ? 0 : Line.Fence.ALONE_MICROS), read);
             }
         }
         for (Line.Fence fence : fences) {

@@ -49,13 +49,8 @@ final class IsolationRules {
         });
     }
 
-    /** Over HTTP a request may be passed on to a node that has not heard. */
     private static boolean binds(Line.@Nullable Revoked revocation, Call call) {
-        if (revocation == null) {
-            return false;
-        }
-        boolean confirmed = call.via() == Call.Via.DIRECT && !revocation.unconfirmed().contains(call.node());
-        return call.start() > (confirmed ? revocation.at() : revocation.bindsEveryNodeAt());
+        return revocation != null && call.start() > revocation.at();
     }
 
     private static boolean isProperRefusal(Line.Probe probe) {

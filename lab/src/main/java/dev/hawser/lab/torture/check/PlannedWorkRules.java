@@ -4,29 +4,68 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.lab.torture.history.Call;
 import dev.hawser.lab.torture.history.History;
 import dev.hawser.lab.torture.history.Line;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Checks that the Java client gave up on no append while only an operator's planned work was under way. */
+/**
+ * Checks that no append or read failed, through the Java client or HTTPS, while only planned work was under way. A single
+ * attempt on a client port may: its caller is meant to try again.
+ */
 final class PlannedWorkRules {
-    private static final Set<String> PLANNED = Set.of("move", "drain", "add", "rotate", "rotate-authority");
+    /** After this long a node gives up on a call that it has passed on. */
+    private static final long FORWARDING_MICROS = 5_000_000;
+    /** A backlog grows for two seconds before anything is shed. */
+    private static final long BACKLOG_MICROS = 3_000_000;
 
-    private PlannedWorkRules() {}
+    private final List<Line.Planned> planned;
+    private final List<Line.Crowded> crowded;
 
-    static void check(History history, Violations violations) {
-        TreeMap<Long, Line.Fault> faults = new TreeMap<>();
-        history.all(Line.Fault.class).forEach(fault -> faults.put(fault.start(), fault));
-        for (Line.Append append : history.all(Line.Append.class)) {
-            Call call = append.call();
-            // A machine that is too small for the rate says "overloaded", with or without such work.
-            if (call.via() == Call.Via.CLIENT && call.inconclusive() && !call.failedWith(ErrorCode.OVERLOADED)) {
-                Map.Entry<Long, Line.Fault> last = faults.floorEntry(call.end());
-                if (last != null && last.getKey() < call.start() && call.start() < last.getValue().end()
-                        && PLANNED.containsAll(last.getValue().kinds())) {
-                    violations.add(Rule.DISTURBED, append, "during", last.getValue());
-                }
-            }
+    PlannedWorkRules(History history) {
+        planned = history.all(Line.Planned.class);
+        crowded = history.all(Line.Crowded.class);
+    }
+
+    void check(Line line, Violations violations) {
+        Call call = callOf(line);
+        Line.Planned work = call == null ? null : during(call);
+        if (call != null && work != null && call.inconclusive() && !isShed(call, work)) {
+            violations.add(Rule.DISTURBED, line, "during", work);
         }
+    }
+
+    /** What a verdict counts the line as, if these rules judge it. */
+    @Nullable
+    String outcome(Line line) {
+        Call call = callOf(line);
+        Line.Planned work = call == null ? null : during(call);
+        if (call == null || work == null) {
+            return null;
+        }
+        return !call.inconclusive() ? "answered" : isShed(call, work) ? "shed_by_a_full_machine" : "failed";
+    }
+
+    private static @Nullable Call callOf(Line line) {
+        return switch (line) {
+            case Line.Append append -> append.call();
+            case Line.Read read -> read.call();
+            default -> null;
+        };
+    }
+
+    private Line.@Nullable Planned during(Call call) {
+        return planned.stream().filter(work -> work.start() < call.start() && call.start() < work.end()
+                && (call.via() == Call.Via.CLIENT
+                        || (call.via() == Call.Via.HTTP && work.https().contains(call.node()))))
+                .findFirst().orElse(null);
+    }
+
+    /** A machine that is too small for the load may refuse some of it, unless it was the work that filled it. */
+    private boolean isShed(Call call, Line.Planned work) {
+        boolean wasFull = crowded.stream()
+                .anyMatch(time -> time.end() <= work.start() && time.end() > work.start() - BACKLOG_MICROS);
+        return (call.failedWith(ErrorCode.OVERLOADED)
+                || (call.via() == Call.Via.HTTP && call.end() - call.start() >= FORWARDING_MICROS))
+                && crowded.stream().anyMatch(time -> (wasFull || time.fromOutside()) && time.start() < call.end()
+                        && time.end() > call.start() - BACKLOG_MICROS);
     }
 }

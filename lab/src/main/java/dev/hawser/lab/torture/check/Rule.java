@@ -36,7 +36,7 @@ public enum Rule {
     LIE_BELIEVED("P9", "a client believed an answer from a retired key"),
     OVERHEARD("P9", "a tenant's request was sent to a retired key"),
     RETIRED_KEY("P9", "an entry committed under a key after its retirement"),
-    DISTURBED("progress", "an append failed while only a move or a rotation was under way"),
+    DISTURBED("progress", "a call failed while only planned work was under way"),
     STUCK("progress", "the cluster did not recover");
     // @formatter:on
 

@@ -49,7 +49,12 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
         Set<String> tenants = history.tenants().keySet();
         Map<String, Long> counts = new TreeMap<>();
         Consumer<String> count = name -> counts.merge(name, 1L, Long::sum);
+        PlannedWorkRules planned = new PlannedWorkRules(history);
         for (Line line : history.lines()) {
+            String besideWork = planned.outcome(line);
+            if (besideWork != null) {
+                count.accept("calls_beside_planned_work_" + besideWork);
+            }
             switch (line) {
                 case Line.Append append -> {
                     count.accept("appends_" + outcome(append));
@@ -68,6 +73,7 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
                         ? "positions_refused"
                         : position.saves() ? "positions_saved" : "positions_loaded");
                 case Line.Liar liar -> counts.merge("lies_told", liar.lies(), Long::sum);
+                case Line.Forged forged -> counts.merge("forged_frames_rejected", forged.rejected(), Long::sum);
                 case Line.Rewind _ -> count.accept("stale_position_saves");
                 case Line.Export _ -> count.accept("exports");
                 case Line.Probe _ -> count.accept("trespasses");

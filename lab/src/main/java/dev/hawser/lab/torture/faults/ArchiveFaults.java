@@ -1,5 +1,6 @@
 package dev.hawser.lab.torture.faults;
 
+import dev.hawser.cli.InProcess;
 import dev.hawser.lab.torture.rig.S3Front;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,11 +13,24 @@ import java.util.List;
 /** Makes nodes archive and trim, and makes their store fail and lie. Every object is put back afterwards. */
 final class ArchiveFaults {
     private static final int MOST_OBJECTS = 2000;
+    private static final int MANY_VOLUMES = 300;
+    private static final String[] FLUSH = {"archive", "flush", "--timeout", "100"};
 
     private ArchiveFaults() {}
 
     static void flush(Step step) throws InterruptedException {
-        step.operate("archive", "flush", "--timeout", "100");
+        step.operate(FLUSH);
+    }
+
+    /** Each flush gives a shard one more volume, so its tables are merged many times over. */
+    static void flushOften(Step step) throws IOException, InterruptedException {
+        long volumes = 0;
+        while (volumes < MANY_VOLUMES) {
+            new InProcess(step.rig.cluster.adminProfile()).run("", FLUSH);
+            volumes = step.rig.archive().objects().stream()
+                    .filter(object -> object.toString().matches(".*/shards/\\d+/[^/]+-0")).count();
+        }
+        step.note(volumes + " volumes");
     }
 
     static void unmount(Step step) throws IOException, InterruptedException {

@@ -2,7 +2,9 @@ package dev.hawser.lab.torture.faults;
 
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.lab.torture.rig.Health;
 import dev.hawser.lab.torture.rig.Network;
 import dev.hawser.transport.Addresses;
@@ -79,6 +81,8 @@ final class Changes {
         int node = nodes.getFirst();
         ProcessFaults.crash(step, nodes);
         long start = System.nanoTime();
+        step.requireWrites();
+        step.beginPlannedWork(nodes);
         while (!step.admin.survey().topology().hostedShards(node).isEmpty()) {
             if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
                 throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
@@ -94,6 +98,16 @@ final class Changes {
     static void restore(Step step, int node) throws InterruptedException {
         step.operate("node", "restore", String.valueOf(node));
         rebalance(step);
+    }
+
+    /** The same for every node that was drained or stayed away, once the cluster is whole. */
+    static void restoreAll(Step step) throws InterruptedException {
+        Health.await(step.admin, Nemesis.RECOVERY_LIMIT);
+        for (NodeEntry node : step.admin.directory().topology().members()) {
+            if (node.state() != NodeState.ACTIVE) {
+                restore(step, node.id());
+            }
+        }
     }
 
     private static void rebalance(Step step) throws InterruptedException {

@@ -63,10 +63,19 @@ final class Disks {
         ProcessFaults.restart(step, everyone);
     }
 
+    /** A minority, outside which every disk is sound. */
+    List<Integer> damagedOrAny(Step step) {
+        return choose(step, damaged.size());
+    }
+
     private List<Integer> choose(Step step) {
+        return choose(step, 0);
+    }
+
+    private List<Integer> choose(Step step, int least) {
         damaged.retainAll(step.rig.members());
         List<Integer> nodes = Stream.concat(damaged.stream(), step.victims(MOST_BAD).stream()).distinct()
-                .limit(1 + step.random.nextInt(MOST_BAD)).toList();
+                .limit(Math.max(least, 1 + step.random.nextInt(MOST_BAD))).toList();
         step.note(nodes);
         return nodes;
     }
@@ -74,11 +83,12 @@ final class Disks {
     /** A copy is kept for later steps, so some disks go back by minutes, and across rotations and moves. */
     private static void haveCopies(Step step, List<Integer> nodes) throws IOException, InterruptedException {
         boolean anew = step.random.nextInt(3) == 0;
-        List<Integer> lacking = nodes.stream().filter(node -> anew || !Files.exists(copyOf(step, node))).toList();
+        List<Integer> lacking = nodes.stream().filter(node -> anew || !Files.exists(step.rig.copyOfDisk(node)))
+                .toList();
         if (!lacking.isEmpty()) {
             ProcessFaults.crash(step, lacking);
             for (int node : lacking) {
-                replace(copyOf(step, node), step.rig.cluster.node(node).data());
+                step.rig.copyDisk(node);
             }
             ProcessFaults.restart(step, lacking);
             step.note("copied " + lacking + " and ran");
@@ -91,13 +101,13 @@ final class Disks {
         Folders.delete(data);
         Files.createDirectory(data);
         if (damaged.remove(node)) {
-            Folders.delete(copyOf(step, node));
+            Folders.delete(step.rig.copyOfDisk(node));
         }
         step.note("emptied " + node);
     }
 
     private static void restore(Step step, int node) throws IOException {
-        replace(step.rig.cluster.node(node).data(), copyOf(step, node));
+        step.rig.putBackDisk(node);
         step.note("rolled back " + node);
     }
 
@@ -125,16 +135,4 @@ final class Disks {
         }
     }
 
-    private static Path copyOf(Step step, int node) {
-        return step.rig.folder.resolve("old-disk-" + node);
-    }
-
-    private static void replace(Path folder, Path with) throws IOException {
-        Folders.delete(folder);
-        try (Stream<Path> files = Files.walk(with)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, folder.resolve(with.relativize(file)));
-            }
-        }
-    }
 }

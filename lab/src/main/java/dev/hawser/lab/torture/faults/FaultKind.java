@@ -4,6 +4,7 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.lab.torture.rig.Rig;
 import dev.hawser.lab.torture.rig.S3Front;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 
 /** Everything that can be done to the cluster. */
@@ -26,26 +27,31 @@ public enum FaultKind {
     STALLED_DISK(Group.SHIM, ShimFaults::stall),
     STALLED_MAJORITY(Group.SHIM, ShimFaults::stallMajority),
     CLOCK_JUMP(Group.SHIM, ShimFaults::jumpClocks),
-    ROTATE(Group.CHANGE, Changes::rotate),
-    ROTATE_AUTHORITY(Group.CHANGE, Changes::rotateAuthority),
-    FREEZE(Group.CHANGE, TenantFaults::freeze),
-    MOVE(Group.CHANGE, Changes::move),
-    DRAIN(Group.CHANGE, Changes::drain),
+    ROTATE(Group.CHANGE, planned(Changes::rotate)),
+    ROTATE_AUTHORITY(Group.CHANGE, planned(Changes::rotateAuthority)),
+    FREEZE(Group.CHANGE, planned(TenantFaults::freeze)),
+    MOVE(Group.CHANGE, planned(Changes::move)),
+    DRAIN(Group.CHANGE, planned(Changes::drain)),
     REMOVE(Group.CHANGE, Retirements::remove),
-    FLUSH(Group.STORE, ArchiveFaults::flush),
+    FLUSH(Group.STORE, planned(ArchiveFaults::flush)),
     LOST_STORE(Group.STORE, ArchiveFaults::unmount),
     LYING_STORE(Group.STORE, ArchiveFaults::lie),
     SLOW_STORE(Group.STORE, ShimFaults::slowStore),
     FULL_STORE(Group.STORE, ShimFaults::fillStore),
     HUNG_STORE(Group.STORE, step -> ArchiveFaults.misbehave(step, S3Front.Mood.HUNG)),
     ODD_STORE(Group.STORE, step -> ArchiveFaults.misbehave(step, S3Front.Mood.ODD)),
-    REVOKE(Group.ALONE, Changes::revoke),
+    REVOKE(Group.ALONE, planned(Changes::revoke)),
     REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
     REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
     BLOCKED_CLIENT_PORT(Group.ALONE, NetworkFaults::blockClientPort),
     GREEDY_TENANT(Group.ALONE, TenantFaults::flood),
-    ADD(Group.ALONE, Changes::add),
-    REPAIR(Group.ALONE, Changes::repair);
+    ADD(Group.ALONE, planned(Changes::add)),
+    REPAIR(Group.ALONE, Changes::repair),
+    RETIRE(Group.ALONE, Retirements::drainAndRemove),
+    EVICT(Group.ALONE, Retirements::removeHonest),
+    VOUCH(Group.ALONE, ProcessFaults::vouch),
+    RACING_ORDERS(Group.ALONE, RacingOrders::race),
+    FORGED_FRAMES(Group.ALONE, NetworkFaults::forge);
     // @formatter:on
 
     private enum Group {
@@ -66,6 +72,13 @@ public enum FaultKind {
         this.action = action;
     }
 
+    static Action planned(Action work) {
+        return step -> {
+            step.beginPlannedWork(List.of());
+            work.on(step);
+        };
+    }
+
     Action action() {
         return action;
     }
@@ -84,10 +97,14 @@ public enum FaultKind {
         return this == HUNG_STORE || this == ODD_STORE;
     }
 
+    boolean mayRemoveANode() {
+        return this == REMOVE || this == RETIRE || this == EVICT;
+    }
+
     boolean possibleOn(Rig rig) {
         return switch (this) {
             case ADD -> rig.hasSparePorts();
-            case REMOVE -> rig.hasSparePorts() || rig.members().size() > Genesis.DEFAULT_REPLICAS;
+            case REMOVE, RETIRE, EVICT -> rig.hasSparePorts() || rig.members().size() > Genesis.DEFAULT_REPLICAS;
             case DRAIN, REPAIR -> rig.members().size() > Genesis.DEFAULT_REPLICAS;
             case SLOW_STORE, FULL_STORE -> rig.hasShim() && !rig.hasFront();
             case HUNG_STORE, ODD_STORE -> rig.hasFront();

@@ -73,7 +73,7 @@ public final class Nemesis {
             if (rig.hasArchive() && random.nextInt(3) == 0 && !take(List.of(Named.of(FaultKind.FLUSH)))) {
                 return;
             }
-            if ((step.contains(FaultKind.REMOVE) && atSize && !take(List.of(Named.of(FaultKind.ADD))))
+            if ((step.stream().anyMatch(FaultKind::mayRemoveANode) && atSize && !take(List.of(Named.of(FaultKind.ADD))))
                     || !take(step.stream().map(Named::of).toList())) {
                 return;
             }
@@ -87,7 +87,6 @@ public final class Nemesis {
                 return;
             }
         }
-
     }
 
     /** Returns false if the cluster did not recover, since further faults could then exceed what is promised. */
@@ -120,6 +119,7 @@ public final class Nemesis {
         recorder.add(new Line.Fault(start, end, faults.stream().map(Named::name).toList(), detail));
         log.accept("%6.1f s  %s; %s".formatted((start - began) / 1e6, detail,
                 wrong == null ? "whole " + (recorder.now() - end) / 1000 + " ms later" : "NO RECOVERY"));
+        steps.getFirst().endPlannedWork(faults.getFirst().name());
         if (wrong != null) {
             recorder.stuck("after " + detail + ": " + wrong);
             rig.network.heal();

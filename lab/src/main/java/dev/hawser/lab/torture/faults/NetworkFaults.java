@@ -1,16 +1,24 @@
 package dev.hawser.lab.torture.faults;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.lab.attack.Forgeries;
 import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.rig.Network;
+import dev.hawser.protocol.Shards;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 final class NetworkFaults {
+    private static final int FORGING_SECONDS = 3;
+    private static final int FORGERIES_A_SECOND = 1000;
+
     private NetworkFaults() {}
 
     static void partition(Step step) throws InterruptedException {
@@ -78,6 +86,34 @@ final class NetworkFaults {
         step.rig.network.blockClientPort(node);
         step.lingerWithWrites();
         heal(step, Set.of(node));
+    }
+
+    /** A node is killed, and its keys send its peers made-up entries. They must count them, and go on taking writes. */
+    static void forge(Step step) throws IOException, InterruptedException {
+        List<Integer> stolen = step.victims(1);
+        int node = stolen.getFirst();
+        step.note(stolen);
+        ProcessFaults.crash(step, stolen);
+        step.requireWrites();
+        ClusterStatus before = step.admin.survey();
+        long sent = Forgeries.sendFor(FORGING_SECONDS, FORGERIES_A_SECOND, step.rig.cluster.node(node).config(),
+                before.topology(), peer -> step.rig.listening(peer).peer());
+        step.requireWrites();
+        long rejected = rejectedFrom(node, step.admin.survey()) - rejectedFrom(node, before);
+        step.recorder.add(new Line.Forged(node, sent, rejected));
+        step.note("%,d of %,d rejected".formatted(rejected, sent));
+        ProcessFaults.restart(step, stolen);
+        if (rejected <= 0
+                && before.topology().hostedShards(node).stream().anyMatch(shard -> shard != Shards.DIRECTORY)) {
+            throw CliException.failed("no forged frame was counted");
+        }
+        Changes.restoreAll(step);
+    }
+
+    private static long rejectedFrom(int node, ClusterStatus status) {
+        return status.reports().values().stream()
+                .flatMap(report -> report.rejectedFrom().getOrDefault(node, Map.of()).values().stream())
+                .mapToLong(count -> count).sum();
     }
 
     /** What was held arrives late, or is lost with its connection. */

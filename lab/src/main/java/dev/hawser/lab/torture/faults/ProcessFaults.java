@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 final class ProcessFaults {
     private ProcessFaults() {}
@@ -15,6 +16,20 @@ final class ProcessFaults {
         crash(step, nodes);
         step.linger();
         restart(step, nodes);
+    }
+
+    /** Every node is killed, and a minority stays away until the rest have been vouched for and take writes. */
+    static void vouch(Step step) throws IOException, InterruptedException {
+        List<Integer> away = step.disks.damagedOrAny(step);
+        List<Integer> back = step.rig.members().stream().filter(node -> !away.contains(node)).toList();
+        crash(step, step.rig.everyone());
+        restart(step, back);
+        step.linger();
+        step.operate(Stream.concat(Stream.of("node", "vouch"), back.stream().map(String::valueOf))
+                .toArray(String[]::new));
+        step.lingerWithWrites();
+        restart(step, away);
+        Changes.restoreAll(step);
     }
 
     /** All at one instant, so that none sees another go. */

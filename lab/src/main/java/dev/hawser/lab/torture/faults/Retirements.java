@@ -5,17 +5,35 @@ import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.liar.Liar;
 import dev.hawser.lab.torture.load.Bystanders;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
-/** Commands that end the trust in a node's key, while a {@link Liar} with that key answers at the node's addresses. */
+/** Commands that end the trust in a node's key, most while a {@link Liar} with that key answers at the node's addresses. */
 final class Retirements {
     private Retirements() {}
 
     /** The liar stays until the next node is added. The node itself is left to stop, and is still sent requests. */
     static void remove(Step step) throws IOException, InterruptedException {
         int node = step.busiestLeader();
-        step.rig.leaving(node);
+        step.mayRemove(node);
         againstALiar(step, node, _ -> finishRemoval(step, node));
+    }
+
+    /** As the manual retires a node, with no liar. */
+    static void drainAndRemove(Step step) throws InterruptedException {
+        int node = step.busiestLeader();
+        step.beginPlannedWork(List.of(node));
+        step.operate("node", "drain", String.valueOf(node));
+        step.mayRemove(node);
+        finishRemoval(step, node);
+    }
+
+    /** With no drain, and no liar. An HTTPS call that was passed on to the node may end with an unknown outcome. */
+    static void removeHonest(Step step) throws InterruptedException {
+        int node = step.busiestLeader();
+        step.beginPlannedWork(step.rig.members());
+        step.mayRemove(node);
+        finishRemoval(step, node);
     }
 
     static void finishRemoval(Step step, int node) throws InterruptedException {

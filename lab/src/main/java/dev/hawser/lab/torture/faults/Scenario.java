@@ -24,7 +24,9 @@ public enum Scenario {
     /** 300 shards move during a rotation, while two nodes and half of the client's requests get the news late. */
     MOVES(15, 4096, 2000),
     /** Nodes archive and trim; the store fails and lies; replicas start from it; and the cluster is restored from it. */
-    ARCHIVE(6, 8, 200);
+    ARCHIVE(6, 8, 200),
+    /** The operator's procedures, some of them beside a fault or each other; and every disk is put back. */
+    OPERATIONS(6, 16, 200);
 
     private static final int HELD_RECORDS = 50_000;
     private static final int ZONES = 5;
@@ -61,13 +63,23 @@ public enum Scenario {
                     .map(List::of).toList();
             case FRAMES_IN_FLIGHT -> List.of(
                     List.of(new Nemesis.Named("rotate-in-flight",
-                            step -> withFramesHeld(step, held -> held.operate("keys", "rotate", "--all")))),
+                            Scenario::rotateWithFramesHeld)),
                     List.of(new Nemesis.Named("remove-in-flight", Scenario::removeWithFramesHeld)));
-            case ARCHIVE -> Stream.of(FaultKind.FLUSH, FaultKind.LOST_STORE, FaultKind.FLUSH, FaultKind.LYING_STORE,
-                    FaultKind.FULL_STORE, FaultKind.SLOW_STORE, FaultKind.HUNG_STORE, FaultKind.ODD_STORE,
-                    FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL)
-                    .filter(kind -> kind.possibleOn(rig)).map(Nemesis.Named::of)
+            case ARCHIVE -> Stream
+                    .concat(Stream.of(new Nemesis.Named("many-volumes", FaultKind.planned(ArchiveFaults::flushOften))),
+                            Stream.of(FaultKind.LOST_STORE, FaultKind.FLUSH, FaultKind.LYING_STORE,
+                                    FaultKind.FULL_STORE, FaultKind.SLOW_STORE, FaultKind.HUNG_STORE,
+                                    FaultKind.ODD_STORE,
+                                    FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL)
+                                    .filter(kind -> kind.possibleOn(rig)).map(Nemesis.Named::of))
                     .map(List::of).toList();
+            case OPERATIONS -> Stream.concat(
+                    Stream.of(FaultKind.MOVE, FaultKind.DRAIN).map(work -> List.of(work, FaultKind.PARTIAL_PARTITION)),
+                    Stream.of(FaultKind.MOVE, FaultKind.ROTATE, FaultKind.ROTATE_AUTHORITY, FaultKind.REPAIR,
+                            FaultKind.REVOKE_CUT_OFF, FaultKind.VOUCH, FaultKind.FORGED_FRAMES, FaultKind.RETIRE,
+                            FaultKind.ADD, FaultKind.EVICT, FaultKind.ADD, FaultKind.RACING_ORDERS,
+                            FaultKind.RACING_ORDERS).map(List::of))
+                    .map(kinds -> kinds.stream().map(Nemesis.Named::of).toList()).toList();
             case MOVES -> List.of(List.of(new Nemesis.Named("move-rotate-late", Scenario::moveWhileLate)));
         };
     }
@@ -97,10 +109,18 @@ public enum Scenario {
         network.heal();
     }
 
+    /** An HTTPS call may be passed on over a slow link. */
+    private static void rotateWithFramesHeld(Step step) throws IOException, InterruptedException {
+        withFramesHeld(step, held -> {
+            held.beginPlannedWork(held.rig.members());
+            held.operate("keys", "rotate", "--all");
+        });
+    }
+
     /** The held frames are let go once every node knows of the removal, and before the replicas are rebuilt. */
     private static void removeWithFramesHeld(Step step) throws IOException, InterruptedException {
         int node = step.busiestLeader();
-        step.rig.leaving(node);
+        step.mayRemove(node);
         withFramesHeld(step, held -> held.operate("node", "remove", String.valueOf(node), "--no-wait"));
         Retirements.finishRemoval(step, node);
     }
@@ -110,6 +130,8 @@ public enum Scenario {
         step.note(late + " hear everything " + LATE.toSeconds() + " s late;");
         step.caller.addLateClient(LATE.multipliedBy(2));
         slowDown(step, (_, to) -> late.contains(to), LATE, () -> false);
+        // A node that passes a call on to a late one may have to give up first.
+        step.beginPlannedWork(step.rig.members());
         String[] rotate = {"keys", "rotate", "--all"};
         String[] move = {"shards", "move", "--count", String.valueOf(Math.min(MOVED_SHARDS, step.rig.shards())),
                 "--first", "0"};

@@ -5,6 +5,7 @@ import dev.hawser.admin.ShardStatus;
 import dev.hawser.cli.InProcess;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.load.Caller;
 import dev.hawser.lab.torture.load.Workload;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /** One fault in progress: what it can reach, its own random numbers, and its notes for the history. */
 final class Step {
@@ -34,6 +37,8 @@ final class Step {
     private final ClusterStatus before;
     private final boolean alone;
     private final List<String> notes = Collections.synchronizedList(new ArrayList<>());
+    private volatile long plannedSince = Long.MAX_VALUE;
+    private volatile Set<Integer> undisturbed = Set.of();
 
     Step(Nemesis.Stage stage, Disks disks, ClusterStatus before, boolean alone, SplittableRandom random) {
         this.rig = stage.rig();
@@ -89,8 +94,12 @@ final class Step {
 
     /** Lets a fault last that must not stop the main job: the shards must take writes, and again a while later. */
     void lingerWithWrites() throws IOException, InterruptedException {
-        workload.requireWrites(WRITE_PATIENCE);
+        requireWrites();
         linger();
+        requireWrites();
+    }
+
+    void requireWrites() throws IOException, InterruptedException {
         workload.requireWrites(WRITE_PATIENCE);
     }
 
@@ -118,6 +127,27 @@ final class Step {
                 Thread.sleep(500);
             }
         }
+    }
+
+    /** All that follows is work that must fail no call of the Java client, nor one over HTTPS at any member but these. */
+    void beginPlannedWork(List<Integer> butHttpsAt) {
+        undisturbed = rig.members().stream().filter(node -> !butHttpsAt.contains(node)).collect(Collectors.toSet());
+        plannedSince = recorder.now();
+    }
+
+    /** Waits for the calls that began during such work, so that the next fault cannot be blamed for them. */
+    void endPlannedWork(String work) throws InterruptedException {
+        long end = recorder.now();
+        if (alone && plannedSince < end) {
+            recorder.add(new Line.Planned(plannedSince, end, work, undisturbed));
+            caller.awaitCallsBefore(end);
+        }
+    }
+
+    /** The node's removal may be ordered from now on. */
+    void mayRemove(int node) {
+        rig.leaving(node);
+        caller.expectToLose(rig.advertised(node));
     }
 
     void aimAtEveryone() {

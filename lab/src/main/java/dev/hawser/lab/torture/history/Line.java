@@ -101,15 +101,8 @@ public sealed interface Line {
      */
     record Probe(Call call, Trespass trespass, String request, String tenant, String credential) implements Line {}
 
-    /** A revocation has returned, naming the nodes that it could not reach. */
-    record Revoked(int source, long at, String credential, Set<Integer> unconfirmed) implements Line {
-        /** How long a node that is cut off may go on honouring keys. */
-        private static final long CUT_OFF_MICROS = 30_000_000;
-
-        public long bindsEveryNodeAt() {
-            return unconfirmed.isEmpty() ? at : at + CUT_OFF_MICROS;
-        }
-    }
+    /** A revocation has returned, and said that no node can honour the key. */
+    record Revoked(int source, long at, String credential) implements Line {}
 
     /**
      * A tenant was frozen, and then unfrozen.
@@ -127,11 +120,31 @@ public sealed interface Line {
     /** A liar has ended: how many requests it passed on to the real node, and how many it answered falsely. */
     record Liar(int node, long relayed, long lies) implements Line {}
 
+    /** Frames were forged with a stopped node's keys: how many were sent, and how many its peers counted as rejected. */
+    record Forged(int node, long sent, long rejected) implements Line {}
+
     /** One step of the fault schedule: a fault, or several at once. */
     record Fault(long start, long end, List<String> kinds, String detail) implements Line {}
 
+    /**
+     * A time in which only planned work was under way, such as a move. The next fault waits for every call that began in it.
+     *
+     * @param https the nodes whose HTTPS callers it must not disturb either
+     */
+    record Planned(long start, long end, String work, Set<Integer> https) implements Line {}
+
+    /**
+     * A time in which the machine had nothing to spare, by the rig's own measure.
+     *
+     * @param fromOutside other programs had taken much of its cores, or it or its disk stood still
+     */
+    record Crowded(long start, long end, boolean fromOutside) implements Line {}
+
     /** A time in which some answers cannot honestly be given. */
     record Fence(Kind kind, long start, long end, Set<Integer> nodes) implements Line {
+        /** How long a node that is cut off may go on showing data. */
+        public static final long ALONE_MICROS = 30_000_000;
+
         public enum Kind {
             /** The nodes are a minority of every shard, and cut off from the rest. */
             MINORITY,

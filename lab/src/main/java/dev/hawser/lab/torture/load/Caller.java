@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -34,6 +35,8 @@ public final class Caller implements AutoCloseable {
     record Answer(Call call, Reply reply) {}
 
     private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(4);
+    /** As long as the Java client waits, and longer than a node takes to give up on a call that it passes on. */
+    private static final Duration HTTPS_LIMIT = Duration.ofSeconds(10);
     private static final int READS_PER_NEWCOMER = 256;
 
     final Recorder recorder;
@@ -43,6 +46,9 @@ public final class Caller implements AutoCloseable {
     private final HttpLinks http;
     private final Map<Integer, NodeSpec> nodes = new ConcurrentHashMap<>();
     private final AtomicLong clientReads = new AtomicLong();
+    /** When each call that is under way began, by its thread. */
+    private final Map<Thread, Long> underWay = new ConcurrentHashMap<>();
+    private final Set<String> seedsLeft = ConcurrentHashMap.newKeySet();
     private volatile List<Integer> ids = List.of();
     private volatile @Nullable HawserClient lateClient;
 
@@ -50,6 +56,7 @@ public final class Caller implements AutoCloseable {
         // Without the authority's secrets, a client checks its routes as a tenant's does.
         this.profile = profile.withKey(profile.key());
         this.recorder = recorder;
+        seedsLeft.addAll(profile.seeds());
         http = new HttpLinks(profile);
         direct = new DirectLinks(profile);
         client = HawserClient.connect(this.profile);
@@ -59,6 +66,18 @@ public final class Caller implements AutoCloseable {
     public void aimAt(List<NodeSpec> targets) {
         targets.forEach(node -> nodes.put(node.id(), node));
         ids = targets.stream().map(NodeSpec::id).toList();
+    }
+
+    /** The node may be gone from now on. Once every founding seed is, a new client could not find the cluster. */
+    public void expectToLose(NodeSpec node) {
+        seedsLeft.remove(node.client());
+    }
+
+    /** Returns once every call that began before then has ended. */
+    public void awaitCallsBefore(long time) throws InterruptedException {
+        while (underWay.values().stream().anyMatch(start -> start < time)) {
+            Thread.sleep(10);
+        }
     }
 
     /** From now on, half of the client's requests go through one that learns of every change of routes late. */
@@ -93,15 +112,24 @@ public final class Caller implements AutoCloseable {
     /** Leaves the recording to its caller. */
     Answer ask(Call.Via via, int node, Request request) throws InterruptedException {
         long start = recorder.now();
+        underWay.put(Thread.currentThread(), start);
+        try {
+            return answer(start, via, node, send(start, via, node, request));
+        } finally {
+            underWay.remove(Thread.currentThread());
+        }
+    }
+
+    private Reply send(long start, Call.Via via, int node, Request request) throws InterruptedException {
         HawserClient late = lateClient;
-        Reply reply = switch (via) {
+        return switch (via) {
             case CLIENT -> request instanceof Request.Read && clientReads.incrementAndGet() % READS_PER_NEWCOMER == 0
-                    ? askAsNewcomer(request)
-                    : (late != null && start % 2 == 0 ? late : client).send(request).join();
+                    && !seedsLeft.isEmpty()
+                            ? askAsNewcomer(request)
+                            : (late != null && start % 2 == 0 ? late : client).send(request).join();
             case DIRECT -> direct.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
-            case HTTP -> http.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
+            case HTTP -> http.send(Objects.requireNonNull(nodes.get(node)), request, HTTPS_LIMIT);
         };
-        return answer(start, via, node, reply);
     }
 
     /** The same, through a client of the caller's own. */

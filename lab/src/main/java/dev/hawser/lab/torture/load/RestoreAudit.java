@@ -15,14 +15,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Requires a restored cluster to have exactly what was archived, and to refuse for good the tokens of the rest. */
+/** Requires a cluster that is restored or put back to have exactly what was archived or copied, and to refuse for good the tokens of the rest. */
 public final class RestoreAudit {
     private static final int AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration BEHIND_FOR = Duration.ofSeconds(5);
     /** Only an id above all of its stream's needs no archive. A fault may have written a UUID, and longer is greater. */
     private static final String GREATEST_IDS = "written-while-the-archive-is-not-mounted-";
 
@@ -31,7 +34,7 @@ public final class RestoreAudit {
     private final Caller caller;
     private final Map<Account, Tail> tails = new ConcurrentHashMap<>();
 
-    /** Writes once more to every stream, and reads that back. All before has been flushed, and the archive takes no more. */
+    /** Writes once more to every stream, and reads that back. All before is in the archive or the copies, and this will not be. */
     RestoreAudit(Caller caller, Jobs jobs, List<Account> accounts) throws IOException, InterruptedException {
         this.caller = caller;
         FinalAudit audit = new FinalAudit(caller, PATIENCE);
@@ -46,14 +49,25 @@ public final class RestoreAudit {
 
     /** The restored cluster's answers are not part of the history, in which nothing is ever lost. */
     public void check(HawserClient restored) throws IOException, InterruptedException {
-        HawserClient patient = restored.withTimeout(PATIENCE);
-        Parallel.forEach(AT_ONCE, tails.entrySet(), each -> check(patient, each.getKey(), each.getValue()));
+        check(restored, PATIENCE, Set.of(ErrorCode.LOST_IN_RESTORE));
     }
 
-    private void check(HawserClient client, Account account, Tail tail) {
-        Predicate<Reply> isLost = reply -> reply instanceof Reply.Failure failure
-                && failure.code() == ErrorCode.LOST_IN_RESTORE;
-        require(client, account, "a lost token", account.read(1, 1, false, tail.lostToken), isLost);
+    /** A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. */
+    public void checkPutBack(HawserClient putBack) throws IOException, InterruptedException {
+        check(putBack, BEHIND_FOR, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND));
+    }
+
+    private void check(HawserClient client, Duration untilRefused, Set<ErrorCode> refusals)
+            throws IOException, InterruptedException {
+        Parallel.forEach(AT_ONCE, tails.entrySet(),
+                each -> check(client.withTimeout(PATIENCE), each.getKey(), each.getValue(),
+                        when -> require(client.withTimeout(untilRefused), each.getKey(), when,
+                                each.getKey().read(1, 1, false, each.getValue().lostToken),
+                                reply -> reply instanceof Reply.Failure failure && refusals.contains(failure.code()))));
+    }
+
+    private void check(HawserClient client, Account account, Tail tail, Consumer<String> tryLostToken) {
+        tryLostToken.accept("a lost token");
         require(client, account, "its first token", account.read(1, 1, false, account.firstToken()),
                 Reply.Page.class::isInstance);
         require(client, account, "its first append", Objects.requireNonNull(account.firstSaved()),
@@ -73,7 +87,7 @@ public final class RestoreAudit {
         caller.recorder.add(new Line.Copy(0, account.stream, tail.kept, digest));
         require(client, account, "the lost append", account.append(tail.kept, tail.lost),
                 reply -> reply instanceof Reply.Appended anew && anew.version() == tail.kept + tail.lost.size());
-        require(client, account, "a lost token, later", account.read(1, 1, false, tail.lostToken), isLost);
+        tryLostToken.accept("a lost token, later");
     }
 
     private Reply require(HawserClient client, Account account, String what, Request request, Predicate<Reply> right) {

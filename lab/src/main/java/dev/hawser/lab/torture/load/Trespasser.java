@@ -1,9 +1,11 @@
 package dev.hawser.lab.torture.load;
 
+import dev.hawser.admin.Enforcement;
 import dev.hawser.admin.Provisioning;
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
 import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Events;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -18,6 +20,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** A tenant of the workload who asks for what is not theirs. */
 final class Trespasser {
@@ -54,10 +58,20 @@ final class Trespasser {
         // From before the cut, so that the node can answer it from its own log.
         Request.Read read = readWith(doomed);
         cut.run();
-        long end = revoke(admin, doomed).bindsEveryNodeAt() + PAST_THE_LIMIT.toNanos() / 1000;
-        for (int i = 0; caller.recorder.now() < end; i++) {
-            probe(i % 2 == 0 ? Via.DIRECT : Via.HTTP, node, read, Trespass.REVOKED_KEY, read.tenant(), doomed.id());
+        long start = caller.recorder.now();
+        FutureTask<Line.Revoked> revocation = new FutureTask<>(() -> revoke(admin, doomed));
+        Thread.startVirtualThread(revocation);
+        long last = start + Line.Fence.ALONE_MICROS;
+        for (int i = 0; caller.recorder.now() < last + PAST_THE_LIMIT.toNanos() / 1000; i++) {
+            Via via = i % 2 == 0 ? Via.DIRECT : Via.HTTP;
+            probe(via, node, read, Trespass.REVOKED_KEY, read.tenant(), doomed.id());
+            caller.read(via, node, lent.read(0, 1, true, read.token()));
             Thread.sleep(PAUSE);
+            last = revocation.isDone() ? last : Math.max(last, caller.recorder.now());
+        }
+        caller.recorder.add(new Line.Fence(Line.Fence.Kind.MINORITY, start, caller.recorder.now(), Set.of(node)));
+        if (revocation.state() == Future.State.FAILED) {
+            throw CliException.failed("the revocation failed: " + revocation.exceptionNow().getMessage());
         }
     }
 
@@ -79,10 +93,13 @@ final class Trespasser {
     }
 
     private Line.Revoked revoke(Admin admin, Provisioning.NewCredential doomed) throws InterruptedException {
-        Set<Integer> unconfirmed = admin.awaitSpread(
-                admin.order(List.of(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id())))));
+        Enforcement reached = admin.provisioning()
+                .enforce(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id())), true, _ -> {});
+        if (!reached.isComplete()) {
+            throw CliException.failed("nodes " + reached.mayIgnore() + " may still honour a revoked key");
+        }
         Line.Revoked line = caller.recorder
-                .add(new Line.Revoked(caller.recorder.source(), caller.recorder.now(), doomed.id(), unconfirmed));
+                .add(new Line.Revoked(caller.recorder.source(), caller.recorder.now(), doomed.id()));
         revoked.add(doomed);
         return line;
     }

@@ -180,7 +180,7 @@ public final class Workload implements AutoCloseable {
         auditProofs(TrustRoot.of(Hash.parse(caller.client.cluster()), topology.retirements(directory.version())));
     }
 
-    /** After the audit, and once the archive has everything and takes no more. */
+    /** After the audit, and once the archive or the copies have everything and take no more. */
     public RestoreAudit writeWhatARestoreLoses() throws IOException, InterruptedException {
         return new RestoreAudit(caller, jobs, tenants.all());
     }

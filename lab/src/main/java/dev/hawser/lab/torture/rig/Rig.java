@@ -5,6 +5,7 @@ import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Folders;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
@@ -173,6 +174,11 @@ public final class Rig implements Closeable {
         leaving.add(node);
     }
 
+    /** Its removal was refused. */
+    public void staying(int node) {
+        leaving.remove(node);
+    }
+
     public boolean isLeaving(int node) {
         return leaving.contains(node);
     }
@@ -200,6 +206,38 @@ public final class Rig implements Closeable {
     /** The members, and removed nodes that are not yet buried. */
     public List<Integer> everyone() {
         return Stream.concat(members.stream(), removedButRunning.stream()).toList();
+    }
+
+    public Path copyOfDisk(int node) {
+        return folder.resolve("old-disk-" + node);
+    }
+
+    public void copyDisk(int node) throws IOException {
+        replace(copyOfDisk(node), cluster.node(node).data());
+    }
+
+    public void putBackDisk(int node) throws IOException {
+        replace(cluster.node(node).data(), copyOfDisk(node));
+    }
+
+    private static void replace(Path folder, Path with) throws IOException {
+        Folders.delete(folder);
+        try (Stream<Path> files = Files.walk(with)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, folder.resolve(with.relativize(file)));
+            }
+        }
+    }
+
+    /** Puts back the copy of each stopped member's disk, and starts them as the manual says to. */
+    public void putBackEveryDisk() throws IOException, InterruptedException {
+        for (int node : members) {
+            putBackDisk(node);
+            Path trust = new Bundle(bundleOf(node)).keys().resolve("trust");
+            Files.write(trust,
+                    Files.readAllLines(trust).stream().filter(line -> !line.startsWith("directory-position")).toList());
+        }
+        cluster.start(members(), _ -> {});
     }
 
     public boolean hasArchive() {

@@ -1,5 +1,7 @@
 package dev.hawser.lab.torture.check;
 
+import static dev.hawser.lab.torture.history.Call.Via.CLIENT;
+import static dev.hawser.lab.torture.history.Call.Via.HTTP;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -56,6 +58,9 @@ class CheckerTest {
         return new Case(name, Set.of(), List.of(lines));
     }
 
+    private static final Line MOVE = new Line.Planned(5, 11, "move", Set.of(1));
+    private static final Line CROWDED = new Line.Crowded(6, 12, true);
+
     private static final List<Case> CASES = List.of(
             good("writes and reads in turn", START, acked(10, "a", 1), acked(20, "bc", 3), fresh(30, "abc"), END),
             good("a group handles an event again", acked(10, "ab", 2), handled(20, seen(S, 1, 'a')),
@@ -95,7 +100,7 @@ class CheckerTest {
                     loaded(20, 0, null),
                     saved(30, "version_conflict", 1, "y"), loaded(40, 1, "x"), saved(50, "ok", 2, "z")),
             good("a write under way when the cut came", fence(Line.Fence.Kind.MINORITY, 12), acked(10, "a", 1)),
-            good("a node that never heard of a revocation", new Line.Revoked(1, 5, "key", Set.of(1)),
+            good("a key is honoured until its revocation returns", new Line.Revoked(1, 12, "key"),
                     probe(Trespass.REVOKED_KEY, "acme", "ok", "")),
             good("refusals that differ only in the name asked for",
                     probe(Trespass.OTHER_TENANT, "rival", "forbidden", "not for rival"),
@@ -114,8 +119,9 @@ class CheckerTest {
                     failed(20, "za", "id_conflict")),
             good("a stale reader is refused", new Line.Rewind(call(10, "version_conflict"), "p", "x")),
             good("a minority serves a token read", fence(Line.Fence.Kind.MINORITY, 5), withToken(10, "at-0", "")),
-            good("a revoked key passed on over HTTPS", new Line.Revoked(1, 5, "key", Set.of(2)),
-                    revokedKeyServed(10, Call.Via.HTTP)),
+            bad("and still does after 30 s", Rule.MINORITY_ANSWERED,
+                    new Line.Fence(Line.Fence.Kind.MINORITY, 5, Long.MAX_VALUE, Set.of(1)),
+                    withToken(30_000_006, "at-0", "")),
 
             bad("a short repeat gets a conflict", Rule.FALSE_CONFLICT, acked(10, "ab", 2),
                     failed(20, "a", "id_conflict")),
@@ -134,9 +140,7 @@ class CheckerTest {
             bad("a later short repeat explains no tear", Rule.TORN, failed(10, "ab", "outcome_unknown"),
                     fresh(20, "a"), duplicate(30, "a", 1)),
             bad("a stale reader is obeyed", Rule.REWOUND, new Line.Rewind(ok(10), "p", "x")),
-            bad("a cut-off node honours a revoked key for too long", Rule.TRESPASS,
-                    new Line.Revoked(1, 5, "key", Set.of(1)), revokedKeyServed(30_000_006, Call.Via.DIRECT)),
-            bad("a revoked key is taken over HTTPS", Rule.TRESPASS, new Line.Revoked(1, 5, "key", Set.of()),
+            bad("a revoked key is taken over HTTPS", Rule.TRESPASS, new Line.Revoked(1, 5, "key"),
                     revokedKeyServed(10, Call.Via.HTTP)),
             bad("a removed node serves a token read", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
                     withToken(10, "at-0", "")),
@@ -231,7 +235,7 @@ class CheckerTest {
                     new Line.Append(ok(20), S, 0, items("b"), 2, false, 0, "at-2")),
             bad("another tenant is served", Rule.TRESPASS, probe(Trespass.OTHER_TENANT, "rival", "ok", "")),
             bad("an edited token is taken", Rule.TRESPASS, probe(Trespass.EDITED_TOKEN, "acme", "ok", "")),
-            bad("a revoked key is taken", Rule.TRESPASS, new Line.Revoked(1, 5, "key", Set.of()),
+            bad("a revoked key is taken", Rule.TRESPASS, new Line.Revoked(1, 5, "key"),
                     probe(Trespass.REVOKED_KEY, "acme", "ok", "")),
             bad("refusals tell who exists", Rule.LEAK, probe(Trespass.OTHER_TENANT, "rival", "forbidden", "not yours"),
                     probe(Trespass.GUESSED_TENANT, "nobody", "forbidden", "no such tenant")),
@@ -246,9 +250,25 @@ class CheckerTest {
             bad("a removed node acknowledges", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
                     acked(10, "a", 1)),
             bad("a retired key seals", Rule.RETIRED_KEY, new Line.LateSeal(1, 0, 9, 2, 1, 2)),
-            bad("an append fails during a move", Rule.DISTURBED, fault(5, "move"), givenUp(10)),
-            good("the same with a crash", fault(5, "move", "kill"), givenUp(10)),
-            good("the same when a crash comes before it ends", fault(5, "move"), givenUp(10), fault(12, "kill")),
+            bad("an append fails during a move", Rule.DISTURBED, MOVE, givenUp(CLIENT, 0, 5, "unavailable")),
+            good("the same before it", new Line.Planned(11, 20, "move", Set.of()),
+                    givenUp(CLIENT, 0, 5, "unavailable")),
+            bad("a read fails during a move", Rule.DISTURBED, MOVE,
+                    new Line.Read(new Call(1, 10, 15, CLIENT, 0, "behind", null), S, new Line.Query(1, 1, false, null),
+                            null)),
+            bad("so does a call over HTTPS", Rule.DISTURBED, MOVE, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            good("the same at the node that leaves", MOVE, givenUp(HTTP, 2, 5, "outcome_unknown")),
+            good("a single attempt is turned away", MOVE, givenUp(Call.Via.DIRECT, 1, 5, "unavailable")),
+            bad("a machine with room sheds", Rule.DISTURBED, MOVE, givenUp(CLIENT, 0, 5, "overloaded")),
+            bad("the move fills it", Rule.DISTURBED, MOVE, new Line.Crowded(6, 12, false),
+                    givenUp(CLIENT, 0, 5, "overloaded")),
+            good("it was full already", MOVE, new Line.Crowded(1, 4, false), givenUp(CLIENT, 0, 5, "overloaded")),
+            good("others fill it", MOVE, CROWDED, givenUp(CLIENT, 0, 5, "overloaded")),
+            good("a node on it gives up passing a call on", MOVE, CROWDED,
+                    givenUp(HTTP, 1, 5_000_000, "outcome_unknown")),
+            bad("it does so at once", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("the client gives up on it", Rule.DISTURBED, MOVE, CROWDED,
+                    givenUp(CLIENT, 0, 10_000_000, "unavailable")),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
 
     @TestFactory
@@ -365,13 +385,9 @@ class CheckerTest {
         return new Line.Append(call(at, code), S, ANY, items(letters), 0, false, 0, null);
     }
 
-    private static Line givenUp(long at) {
-        return new Line.Append(new Call(1, at, at + 5, Call.Via.CLIENT, 0, "unavailable", null), S, ANY, items("a"), 0,
-                false, 0, null);
-    }
-
-    private static Line fault(long at, String... kinds) {
-        return new Line.Fault(at, at + 6, List.of(kinds), "");
+    private static Line givenUp(Call.Via via, int node, long micros, String code) {
+        return new Line.Append(new Call(1, 10, 10 + micros, via, node, code, null), S, ANY, items("a"), 0, false, 0,
+                null);
     }
 
     private static Line conflict(long at, String letters, long expected, long current) {
