@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.quorum.Configuration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,12 +9,16 @@ import org.jspecify.annotations.Nullable;
  * until all that it has proposed is committed and at the successor, so no outcome is unknown and that log can win.
  */
 public final class HandOver {
+    private static final int MAX_DOUBLINGS = 4;
+
     private final Replica replica;
     private final Leader leader;
     private final Host host;
     /** Of the election, or the last attempt. */
     private long triedAt;
     private boolean urgent;
+    /** Of the wait. A move cannot end without this hand-over, however long the acks take. */
+    private int doublings;
 
     HandOver(Replica replica, Leader leader) {
         this.replica = replica;
@@ -64,13 +69,19 @@ public final class HandOver {
     void tick(int successor) {
         // A leader that is behind learns late of its own commits, and by giving up would keep the load that holds it back.
         boolean behind = !urgent && !host.peers().keepsUp(host.self()) && host.peers().keepsUp(successor);
-        if (host.now() - triedAt <= (behind ? 2 * host.timing().failure() : host.timing().retry())) {
+        if (host.now() - triedAt <= Math.max(behind ? 2 * host.timing().failure() : 0,
+                host.timing().retry() << doublings)) {
             return;
         }
         if (urgent) {
             leader.resign(successor);
-        } else {
-            leader.giveUpHandOver();
+            return;
         }
+        Configuration configuration = replica.log.configuration();
+        if (configuration.joint() && !configuration.incoming().contains(host.self())) {
+            doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+            triedAt = host.now();
+        }
+        leader.giveUpHandOver();
     }
 }

@@ -380,6 +380,12 @@ public final class FailureDetector {
         return heartbeat != null && heartbeat.hearsYou() && isUp(heartbeat);
     }
 
+    /** Whether a message to a peer is usually answered before it would be sent again. */
+    public boolean isClose(int node) {
+        Heard last = heard.get(node);
+        return last != null && last.usualRoundTrip < loop.timeouts.retry();
+    }
+
     /** See {@link Condition#room}. */
     public double room(int node) {
         Heartbeat heartbeat = of(node);

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders every hand-over of the shards that this node leads. A shard goes to another member if this node should not
  * lead it; back to its home, the first of its members, once that is preferred and can carry it; or to the member with
- * the most room, if this node is busy. journal/node-health.md has the measurements.
+ * the most room, if this node is busy. It goes over a slow link only if it must: the others would stop waiting for that
+ * successor before it had heard. journal/node-health.md has the measurements.
  */
 public final class Balancer {
     /** A node with this much room takes its own shards back, however much their stand-ins have. */
@@ -124,6 +125,7 @@ public final class Balancer {
             List<Integer> heirs = order.byHealth(members).stream()
                     .filter(node -> (movingOut || view.health(node).outranks(own)) && handOver.isOpenTo(node, true))
                     .toList();
+            heirs = heirs.stream().anyMatch(view::isClose) ? heirs.stream().filter(view::isClose).toList() : heirs;
             return heirs.isEmpty()
                     ? null
                     : new Transfer(shard, order.isLimited(members) ? heirs.getFirst() : firstWithRoom(heirs, shard.id),
@@ -133,7 +135,8 @@ public final class Balancer {
             return null;
         }
         int home = members.getFirst();
-        if (home != loop.self() && view.health(home) == NodeHealth.WELL && canCarry(home, shard.id)
+        if (home != loop.self() && view.health(home) == NodeHealth.WELL && view.isClose(home)
+                && canCarry(home, shard.id)
                 && handOver.isOpenTo(home, false)) {
             return new Transfer(shard, home, Motive.HOMEWARD);
         }
@@ -190,7 +193,8 @@ public final class Balancer {
 
     private @Nullable Transfer toRoomiest(HostedShard shard, HandOver handOver, List<Integer> members, double needed) {
         return members.stream()
-                .filter(node -> takesLoad(node) && rooms.of(node) >= needed && handOver.isOpenTo(node, false))
+                .filter(node -> takesLoad(node) && view.isClose(node) && rooms.of(node) >= needed
+                        && handOver.isOpenTo(node, false))
                 .max(Comparator.comparingDouble(rooms::of)).map(node -> new Transfer(shard, node, Motive.RELIEF))
                 .orElse(null);
     }

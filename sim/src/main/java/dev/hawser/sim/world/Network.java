@@ -43,6 +43,7 @@ public final class Network {
     private final List<Filter> filters = new ArrayList<>();
     private final List<Recording> recordings = new ArrayList<>();
     private final Map<Machine, Long> lag = new HashMap<>();
+    private final Map<List<Machine>, Long> pathLag = new HashMap<>();
     private final WireWriter encoder = new WireWriter();
     private long framesSent;
     private long changedAt;
@@ -93,6 +94,11 @@ public final class Network {
     public void lag(Machine machine, long nanos) {
         world.trace(() -> machine + " lags by " + nanos / MILLI + " ms");
         lag.put(machine, nanos);
+    }
+
+    /** The same for what one machine sends to one other. */
+    public void lag(Machine from, Machine to, long nanos) {
+        pathLag.put(List.of(from, to), nanos);
     }
 
     /** Returns what removes the filter. */
@@ -197,7 +203,8 @@ public final class Network {
     }
 
     private long lag(Boot from, Boot to) {
-        return lag.isEmpty() ? 0 : lag.getOrDefault(from.machine, 0L) + lag.getOrDefault(to.machine, 0L);
+        return (lag.isEmpty() ? 0 : lag.getOrDefault(from.machine, 0L) + lag.getOrDefault(to.machine, 0L))
+                + (pathLag.isEmpty() ? 0 : pathLag.getOrDefault(List.of(from.machine, to.machine), 0L));
     }
 
     long delay(Boot from, Boot to) {

@@ -2,7 +2,9 @@ package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,46 @@ class SlowMembersTest {
             s.c.start();
             s.within(15 * SECOND, "C counts", () -> s.replica(s.c).answers());
             traffic.stop();
+        });
+    }
+
+    @Test
+    void aLeaderThatIsLeavingHandsOverThoughEveryAckIsSlow() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            delay(s, 250 * MILLI, _ -> true);
+            Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(50);
+            s.moveAndWait(s.b, s.c, s.d);
+            traffic.stop();
+        });
+    }
+
+    /** The resignation would reach the home after the others had stopped waiting for it, and stood themselves. */
+    @Test
+    void aShardIsNotHandedHomeOverASlowLink() {
+        Stage.play(s -> {
+            s.a.kill();
+            Machine standIn = s.leader(s.allBut(s.a));
+            long term = s.replica(standIn).term();
+            s.network.lag(standIn, s.a, 3 * SECOND);
+            s.a.start();
+            s.never(20 * SECOND, "an election", () -> s.replica(standIn).term() != term);
+
+            s.network.lag(standIn, s.a, 0);
+            s.leader(List.of(s.a));
+        });
+    }
+
+    @Test
+    void aLeaderThatMustGoPassesOverAnHeirBeyondASlowLink() {
+        Stage.play(s -> {
+            s.network.lag(s.a, s.b, 3 * SECOND);
+            s.run(10 * SECOND);
+            s.leader(List.of(s.a));
+            s.a.disk.setCapacity(s.a.disk.usedBytes());
+            s.until("A resigns", () -> !s.anyLeads(s.a));
+            s.within(100 * MILLI, "another leads", () -> s.anyLeads(s.c, s.d, s.e));
+            s.a.disk.setCapacity(Long.MAX_VALUE);
+            s.network.lag(s.a, s.b, 0);
         });
     }
 }
