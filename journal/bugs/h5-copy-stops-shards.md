@@ -5,6 +5,6 @@
 - **Cause.** The probes of the client port met the original, and told the copy that its port answers.
 - **Fix.** A peer that refuses a twin reports that node's port as silent, until ten rounds after the last refusal. Whichever process is linked then hands its shards over, and goes on as a member. The alarm names both hosts.
 - **Not chosen.** Letting the process at the directory's address keep the links. A node that is moved would be shut out by its old self, and the promise is that the later process fences the earlier.
-- **Left.** It takes two witnesses, so it does not help a cluster of two nodes.
-- **Test.** `HalfBrokenNodeTest.aCopyOfItAtAnotherAddressLeadsNothing`.
-- **Cost.** A node leads nothing while it has a twin.
+- **A cluster of two.** The first fix took two witnesses, and the copy's own probe says that all is well. A node that reaches only one shard peer now takes its word. That peer could stop the shards anyway.
+- **Tests.** `HalfBrokenNodeTest.aCopyOfItAtAnotherAddressLeadsNothing`, `aCopyOfItLeadsNothingInAClusterOfTwo` and `GivingWayTest.aNodeWithOnePeerTakesItsWord`.
+- **Cost.** A node leads nothing while it has a twin. With two nodes, a firewall that keeps one from the other's client port makes that other a follower, as it does in larger clusters.

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * Whether clients can reach this node. Each node probes its own client port and those of its shard peers, and tells
- * each peer what it found. Clients' own word counts for nothing, and so does any single witness's.
+ * each peer what it found. Clients' own word counts for nothing, and so does any single witness's, unless it is the
+ * only shard peer in reach. That one could stop the shards anyway, and this node's own probe may have met a twin.
  */
 public final class ClientAccess {
     private static final int LEAST_WITNESSES = 2;
@@ -47,7 +48,9 @@ public final class ClientAccess {
                 .concat(Stream.of(foundAt(self)), heartbeats.stream().map(Heartbeat::yourClientPort))
                 .filter(result -> result != ProbeResult.NONE).toList();
         long silent = witnesses.stream().filter(result -> result == ProbeResult.SILENT).count();
-        unreachable = silent >= LEAST_WITNESSES && 2 * silent > Math.max(witnesses.size(), shardPeers + 1);
+        unreachable = shardPeers == 1
+                ? heartbeats.stream().anyMatch(peer -> peer.yourClientPort() == ProbeResult.SILENT)
+                : silent >= LEAST_WITNESSES && 2 * silent > Math.max(witnesses.size(), shardPeers + 1);
     }
 
     /** Whether most witnesses get no answer from this node's client port. */

@@ -42,7 +42,11 @@ class HalfBrokenNodeTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        cluster = new HttpCluster(folder, 3, 1);
+        found(folder, 3);
+    }
+
+    private void found(Path folder, int size) throws Exception {
+        cluster = new HttpCluster(folder, size, 1);
         nodes = cluster.nodes;
         nodes.createTenant("acme", 1);
         first = nodes.founded().genesis().voters(0).getFirst();
@@ -79,7 +83,18 @@ class HalfBrokenNodeTest {
     }
 
     @Test
+    void aCopyOfItLeadsNothingInAClusterOfTwo(@TempDir Path folder, @TempDir Path elsewhere) throws Exception {
+        cluster.close();
+        found(folder, 2);
+        assertACopyLeadsNothing(elsewhere);
+    }
+
+    @Test
     void aCopyOfItAtAnotherAddressLeadsNothing(@TempDir Path elsewhere) throws IOException {
+        assertACopyLeadsNothing(elsewhere);
+    }
+
+    private void assertACopyLeadsNothing(Path elsewhere) throws IOException {
         Path bundle = nodes.config(first).bundle().folder();
         try (Stream<Path> files = Files.walk(bundle)) {
             for (Path file : files.toList()) {

@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -16,6 +17,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.Store;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -188,6 +190,19 @@ class GivingWayTest {
             entries.release();
             assertInstanceOf(Reply.Appended.class, s.await(x));
             s.nodes.forEach(node -> node.disk.setCapacity(Long.MAX_VALUE));
+        });
+    }
+
+    /** So it is for a node with a twin: its own probe meets the other process, and finds the port answering. */
+    @Test
+    void aNodeWithOnePeerTakesItsWord() {
+        Stage.play(Shape.plain(5, 2, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b));
+            s.recover();
+            s.leader(List.of(s.a));
+            find(s.a, s.a, ProbeResult.ANSWERS);
+            find(s.b, s.a, ProbeResult.SILENT);
+            s.within(2 * SECOND, "B leads", () -> s.replica(s.b).takesProposals());
         });
     }
 }
