@@ -30,7 +30,7 @@ public final class NodeRemove extends AdminCommand {
         ClusterStatus status = Judgement.order(admin,
                 () -> force ? admin.status() : Judgement.patientLook(admin, look -> Sparing.ofStop(look, Set.of(node))),
                 this::decide).status();
-        Topology topology = admin.directory().topology();
+        Topology topology = Waiting.outlast(waiting.deadline(), admin::directory).topology();
         long index = topology.node(node).since();
         ProfileFile.refreshSeeds(adminProfile(), topology, terminal());
         List<Integer> held = status.topology().hostedShards(node);
@@ -41,8 +41,11 @@ public final class NodeRemove extends AdminCommand {
                     + " --no-wait to wait for that. " + NodeDrain.moved(admin, held.size(), waiting));
             return;
         }
-        Retirement retirement = new Retirement(admin, topology, index, Set.of(node), Set.of(node));
-        retirement.confirm();
+        Retirement retirement = Waiting.outlast(waiting.deadline(), () -> {
+            Retirement begun = new Retirement(admin, topology, index, Set.of(node), Set.of(node));
+            begun.confirm();
+            return begun;
+        });
         TrustFiles.refresh(admin, adminProfile(), terminal());
         if (!retirement.awaited().isEmpty()) {
             print(new Removed(node, held.size(), false, retirement.awaited()),

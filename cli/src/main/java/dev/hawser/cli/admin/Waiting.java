@@ -5,6 +5,7 @@ import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.HawserException;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
 import java.time.Duration;
@@ -35,6 +36,10 @@ final class Waiting {
                 return look.get();
             } catch (CliException failure) {
                 if (!failure.isPassing() || !deadline.pause()) {
+                    throw failure;
+                }
+            } catch (HawserException failure) {
+                if (!failure.code().isPassing() || !deadline.pause()) {
                     throw failure;
                 }
             }

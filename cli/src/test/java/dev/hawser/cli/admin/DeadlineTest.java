@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.admin.Deadline;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,18 @@ class DeadlineTest {
         assertThrows(CliException.class, () -> Waiting.outlast(minute, failingTwice(ErrorCode.UNAUTHENTICATED)));
         assertThrows(CliException.class,
                 () -> Waiting.outlast(new Deadline(Duration.ZERO), failingTwice(ErrorCode.UNAVAILABLE)));
+    }
+
+    /** What asks the nodes without going through {@link Admin} fails as the client does. */
+    @Test
+    void aWaitOutlastsAFailureOfTheClientToo() throws InterruptedException {
+        AtomicInteger looks = new AtomicInteger();
+        assertEquals(2, Waiting.<Integer>outlast(new Deadline(Duration.ofMinutes(1)), () -> {
+            if (looks.incrementAndGet() == 1) {
+                throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, "no majority agrees"));
+            }
+            return looks.get();
+        }));
     }
 
     private static Waiting.Look<Integer> failingTwice(ErrorCode code) {
