@@ -11,4 +11,4 @@
 
 - **Cause.** The cores. After a restart of all, each shard needs every member's vote and ack, so it goes at the pace of the slowest cold JVM. A round that is too slow is begun again after a doubled wait; one shard lost 4 s so.
 - **Control.** On the same cores at 20 appends a second, the cluster was whole 1.5 to 2.9 s after its restart, six times of six. The longest stall was 9.5 s, of which up to 3.9 s was the outage, and the rest mostly the start of the JVMs.
-- **Not traced.** The stalls of 19 to 43 s after a majority's power cut, and of 18 to 25 s beside two full disks, were on five machines that this round did not have. There too, fifteen JVMs restarted together on ten cores.
+- [The stalls after a majority's power cut](k13-stalls-after-a-power-cut.md) have their own entry.

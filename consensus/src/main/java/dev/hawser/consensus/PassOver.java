@@ -61,10 +61,17 @@ final class PassOver {
         }
     }
 
-    /** Whether to seat a voter would take a copy here, which the first entry of a new term need not wait for. */
+    /**
+     * Whether to seat a voter would take a copy here, which the first entry of a new term need not wait for. Nor
+     * need this term's, but only the incarnation that it seats can stand aside.
+     */
     boolean wouldHelpANewTerm() {
-        return !needed && host.mayPassOver()
-                && !replica.quorum().isEveryone(node -> !isUncountedAnd(node, progress -> !progress.isNear()));
+        return host.mayPassOver() && !replica.quorum().isEveryone(
+                node -> !isUncountedAnd(node, progress -> !progress.isNear() && !(needed && isSeated(node))));
+    }
+
+    private boolean isSeated(int node) {
+        return replica.log.configuration().seats(node, Objects.requireNonNull(incarnation(node)).incarnationId());
     }
 
     /**
@@ -101,8 +108,8 @@ final class PassOver {
     private boolean isUncountedAnd(int node, Predicate<Progress> behind) {
         Progress progress = leader.progress(node);
         Incarnation incarnation = incarnation(node);
-        return progress != null && behind.test(progress) && incarnation != null
-                && incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0;
+        return progress != null && incarnation != null
+                && incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0 && behind.test(progress);
     }
 
     private @Nullable Incarnation incarnation(int node) {

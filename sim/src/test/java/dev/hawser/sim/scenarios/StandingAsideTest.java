@@ -84,6 +84,34 @@ class StandingAsideTest {
         });
     }
 
+    /** The first term is elected by everyone, and its first entry seats the full members as they then were. */
+    @Test
+    void aMajorityThatRestartsBesideTwoFullDisksDoesNotWaitOutAHopelessTerm() {
+        Stage.play(s -> {
+            List<Machine> full = fill(s, s.d, s.e);
+            full.forEach(each -> each.disk.setCapacity(each.disk.usedBytes() + (30 << 10)));
+            restart(List.of(s.a, s.b, s.c));
+            s.within(8 * SECOND, "the shard takes writes",
+                    () -> Stream.of(s.a, s.b, s.c).anyMatch(each -> s.replica(each).takesProposals()));
+            full.forEach(each -> each.disk.setCapacity(Long.MAX_VALUE));
+        });
+    }
+
+    @Test
+    void norDoesOneWhoseEmptyMemberRestartsAgainBeforeItHasStoodAside() {
+        Stage.play(s -> {
+            starve(s, s.e);
+            Stage.Dam asked = s.dam(Message.PassOver.class, s.e);
+            s.e.wipe();
+            restart(s.nodes);
+            s.until("E is asked", () -> !asked.held.isEmpty());
+            restart(List.of(s.e));
+            asked.remove();
+            s.within(8 * SECOND, "the shard takes writes",
+                    () -> s.allBut(s.e).stream().anyMatch(each -> s.replica(each).takesProposals()));
+        });
+    }
+
     /** Without its seat, the shard would wait for the missing member even after room is made. */
     @Test
     void aFullMemberKeepsItsSeatWhileAnotherIsAway() {
