@@ -86,7 +86,8 @@ final class IncarnationState {
     void configurationChanged(Configuration before) {
         if (before.seats(host.self(), incarnation.incarnationId())
                 && !log.configuration().seats(host.self(), incarnation.incarnationId())) {
-            if (log.configuration().member(host.self()) != null
+            // A base can skip the steps in which this node left the shard and was put back, with no seat.
+            if (replica.ackTracker().seatedIncarnationId(host.self()) != 0
                     && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED) {
                 replica.observer.displaced();
             }

@@ -22,6 +22,9 @@ final class Absences {
     /** How long a report counts, by the times in the directory's log, which are the same for every node. */
     static final long FRESH_MILLIS = 10 * 60 * 1000;
 
+    /** The time of a report that has been withdrawn. Its index stays, so that no copy of it counts again. */
+    private static final long WITHDRAWN = 0;
+
     private record Pair(int absent, int reporter) {}
 
     private record Stamp(long index, long timeMillis) {}
@@ -29,7 +32,7 @@ final class Absences {
     private final Map<Pair, Stamp> reports = new ConcurrentHashMap<>();
 
     /** Whether the report is new, comes from a peer, and could lead to a repair. Its seal is not checked here. */
-    boolean counts(Topology topology, DirectoryRecord.Absence report, boolean ofSpares) {
+    boolean counts(Topology topology, DirectoryRecord.Absence report, boolean thirdLevel) {
         int absent = report.node();
         int reporter = report.reporter().node();
         if (!topology.hasNode(absent) || topology.node(absent).state() != NodeState.ACTIVE) {
@@ -37,8 +40,9 @@ final class Absences {
         }
         Stamp last = reports.get(new Pair(absent, reporter));
         return report.version() >= Math.max(topology.node(absent).since(), last == null ? 0 : last.index())
-                && topology.active().size() > topology.replicas()
-                && (witnesses(topology, absent).contains(reporter) || (ofSpares && topology.isSpare(absent)
+                && (topology.active().size() > topology.replicas() || (thirdLevel && topology.active().size() > 1
+                        && topology.shards().anyMatch(shard -> topology.departureAwaits(shard, absent))))
+                && (witnesses(topology, absent).contains(reporter) || (thirdLevel && topology.isSpare(absent)
                         && Overlay.neighbours(topology, absent).contains(reporter)));
     }
 
@@ -50,6 +54,23 @@ final class Absences {
                 .count() > witnesses.size() / 2;
     }
 
+    /** The nodes that this one has reported away, and not since back. */
+    List<Integer> reportedBy(int reporter) {
+        return reports.entrySet().stream()
+                .filter(each -> each.getKey().reporter == reporter && each.getValue().timeMillis != WITHDRAWN)
+                .map(each -> each.getKey().absent).sorted().toList();
+    }
+
+    /** Whether it was made in knowledge of a report that stands. Its seal is not checked here. */
+    boolean counts(DirectoryRecord.Presence report) {
+        Stamp last = reports.get(new Pair(report.node(), report.reporter().node()));
+        return last != null && last.timeMillis != WITHDRAWN && report.version() >= last.index;
+    }
+
+    void withdraw(DirectoryRecord.Presence report, long index) {
+        reports.put(new Pair(report.node(), report.reporter().node()), new Stamp(index, WITHDRAWN));
+    }
+
     Set<Integer> sparesAway(Topology topology, long timeMillis) {
         return reports.keySet().stream().filter(pair -> isFresh(topology, pair, timeMillis)).map(Pair::absent)
                 .distinct()
@@ -58,7 +79,7 @@ final class Absences {
 
     private boolean isFresh(Topology topology, Pair pair, long timeMillis) {
         Stamp stamp = reports.get(pair);
-        return stamp != null && stamp.index() > topology.node(pair.absent()).since()
+        return stamp != null && stamp.timeMillis != WITHDRAWN && stamp.index() > topology.node(pair.absent()).since()
                 && timeMillis - stamp.timeMillis() <= FRESH_MILLIS;
     }
 

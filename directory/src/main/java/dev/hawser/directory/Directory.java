@@ -233,6 +233,11 @@ public final class Directory implements Membership {
         return decoded != null && stateMachine.wants(decoded, proofs, version());
     }
 
+    /** The nodes that one has reported away, and not since back. */
+    public List<Integer> reportedAwayBy(int reporter) {
+        return stateMachine.absences.reportedBy(reporter);
+    }
+
     /**
      * Decodes a record from {@link SignedCommand#sign}, or throws {@link CommandRefusedException} if it would be
      * ignored.

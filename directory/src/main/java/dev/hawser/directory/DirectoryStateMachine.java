@@ -57,7 +57,7 @@ final class DirectoryStateMachine {
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
     private final Provisioners provisioners;
-    private final Absences absences = new Absences();
+    final Absences absences = new Absences();
     private final Hash cluster;
     private final Build build;
     private volatile Topology topology;
@@ -141,6 +141,9 @@ final class DirectoryStateMachine {
             case DirectoryRecord.Absence report -> report.version() <= version && !proofs.isRetired(report.reporter())
                     && absences.counts(now, report, level >= Build.THIRD_LEVEL) && proofs.verifies(report.reporter(),
                             Reports.absenceDigest(cluster, report.node(), report.version()));
+            case DirectoryRecord.Presence report -> report.version() <= version && !proofs.isRetired(report.reporter())
+                    && absences.counts(report) && proofs.verifies(report.reporter(),
+                            Reports.presenceDigest(cluster, report.node(), report.version()));
             case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
                     && seal.signer().rank() > now.node(seal.node()).keyFloor()
                     && proofs.verifies(seal, Reports.keyInUseDigest(cluster));
@@ -186,6 +189,8 @@ final class DirectoryStateMachine {
                 edit.settle(checkpoint.body().shard(), checkpoint.body().generation());
             } else if (record instanceof DirectoryRecord.KeyInUse(Seal seal)) {
                 edit.raiseFloor(seal.node(), seal.signer().rank());
+            } else if (record instanceof DirectoryRecord.Presence report) {
+                absences.withdraw(report, index);
             } else if (record instanceof DirectoryRecord.Absence report
                     && absences.add(topology, report, index, timeMillis)) {
                 edit.vacate(report.node(), NodeState.ABSENT,

@@ -73,7 +73,7 @@ public final class Planner {
     public static List<Change.Place> vacate(Topology topology, Set<Integer> down, int leaving) {
         TopologyEdit left = new TopologyEdit(topology, 0);
         left.setState(leaving, NodeState.DRAINING);
-        return Replacement.plan(new Layout(left.result(), _ -> 1, down), leaving, true);
+        return Replacement.plan(new Layout(left.result(), _ -> 1, down), leaving, _ -> true);
     }
 
     /** The shards that {@link #rebalance} would give more members, or better placed ones, if every node were up. */

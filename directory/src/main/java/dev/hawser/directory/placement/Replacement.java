@@ -6,6 +6,7 @@ import dev.hawser.protocol.Shards;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * Finds new members for the shards of a node that is leaving. Every node runs this while it applies a record, so its
@@ -19,24 +20,24 @@ final class Replacement {
      *
      * @param mayShrink whether a shard gives the node up even when nobody can take its seat
      */
-    static List<Change.Place> plan(Layout layout, int leaving, boolean mayShrink) {
+    static List<Change.Place> plan(Layout layout, int leaving, IntPredicate mayShrink) {
         List<NodeSpec> all = layout.topology.active();
         if (layout.active.size() < all.size()) {
-            reseat(layout, leaving, false);
+            reseat(layout, leaving, _ -> false);
             all.forEach(node -> layout.active.add(node.id()));
         }
         reseat(layout, leaving, mayShrink);
         return layout.changes();
     }
 
-    private static void reseat(Layout layout, int leaving, boolean mayShrink) {
+    private static void reseat(Layout layout, int leaving, IntPredicate mayShrink) {
         for (int shard = Shards.DIRECTORY; shard < layout.topology.shardCount(); shard++) {
             if (!layout.voters(shard).contains(leaving)) {
                 continue;
             }
             List<Integer> before = layout.voters(shard);
             List<Integer> members = Layout.without(before, leaving);
-            if (!seatOneMore(layout, shard, members) && (!mayShrink || members.isEmpty())) {
+            if (!seatOneMore(layout, shard, members) && (!mayShrink.test(shard) || members.isEmpty())) {
                 continue;
             }
             if (before.getFirst() == leaving) {

@@ -146,7 +146,8 @@ public final class TopologyEdit {
         setState(id, state);
         Topology vacated = result();
         require(!vacated.active().isEmpty(), () -> "node " + id + " is the last active node");
-        Replacement.plan(new Layout(vacated, _ -> 1, down, thirdLevel), id, state != NodeState.ABSENT)
+        Replacement.plan(new Layout(vacated, _ -> 1, down, thirdLevel), id,
+                shard -> state != NodeState.ABSENT || (thirdLevel && base.departureAwaits(shard, id)))
                 .forEach(this::order);
     }
 

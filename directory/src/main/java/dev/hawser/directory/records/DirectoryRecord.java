@@ -41,6 +41,9 @@ public sealed interface DirectoryRecord {
     /** The sealer has not heard from {@code node} for the whole grace period. */
     record Absence(int node, long version, Seal reporter) implements DirectoryRecord {}
 
+    /** The sealer reaches {@code node} again, and withdraws its report. */
+    record Presence(int node, long version, Seal reporter) implements DirectoryRecord {}
+
     /** The sealer holds this key, so it needs no older one. */
     record KeyInUse(Seal seal) implements DirectoryRecord {}
 
@@ -58,6 +61,7 @@ public sealed interface DirectoryRecord {
                     (signed, to) -> to.number(signed.epoch()).raw(signed.signature()));
             case Settled r -> r.checkpoint().write(out.u8(1));
             case Absence r -> r.reporter().write(out.u8(2).number(r.node()).number(r.version()));
+            case Presence r -> r.reporter().write(out.u8(9).number(r.node()).number(r.version()));
             case KeyInUse r -> r.seal().write(out.u8(3));
             case Endorsement r -> r.seal().write(out.u8(4).number(r.version()));
             case Certified r -> r.certificate().write(out.u8(5));
@@ -78,6 +82,7 @@ public sealed interface DirectoryRecord {
                 case 8 -> new NamedOrder(in.raw(Key.NAME_BYTES), in.bytes(), in.raw(SigningKey.SIGNATURE_BYTES),
                         in.optional(from -> new NamedOrder.Countersignature(from.smallNumber(),
                                 from.raw(SigningKey.SIGNATURE_BYTES))));
+                case 9 -> new Presence(in.smallNumber(), in.number(), Seal.read(in));
                 default -> throw new MalformedException("unknown record");
             });
         } catch (MalformedException e) {

@@ -26,6 +26,15 @@ public final class Reports {
         return Sha256.of(cluster.write(Domain.ABSENCE.begin()).number(absentNode).number(directoryVersion));
     }
 
+    /** Withdraws a report of absence. */
+    public static byte[] presence(int node, long directoryVersion, Seal reporter) {
+        return new DirectoryRecord.Presence(node, directoryVersion, reporter).encode();
+    }
+
+    public static Hash presenceDigest(Hash cluster, int node, long directoryVersion) {
+        return Sha256.of(cluster.write(Domain.PRESENCE.begin()).number(node).number(directoryVersion));
+    }
+
     /** Reports that a node uses the key which made this seal of {@link #keyInUseDigest}; its older keys retire. */
     public static byte[] keyInUse(Seal seal) {
         return new DirectoryRecord.KeyInUse(seal).encode();
@@ -52,6 +61,7 @@ public final class Reports {
             case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
             case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
             case DirectoryRecord.Certified(HeadCertificate signed) -> List.of(3, (int) signed.head().version());
+            case DirectoryRecord.Presence report -> List.of(4, report.reporter().node(), report.node());
             case null, default -> List.of();
         };
     }

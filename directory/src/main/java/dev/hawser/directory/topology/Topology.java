@@ -79,6 +79,14 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
         return node(node).state() == NodeState.ACTIVE && placements.stream().noneMatch(each -> each.hosts(node));
     }
 
+    /** Whether a node that is drained or removed cannot leave the shard before this one has joined it. */
+    public boolean departureAwaits(int shard, int joining) {
+        Placement placement = placement(shard);
+        return placement.target().contains(joining) && !placement.current().contains(joining)
+                && placement.current().stream().map(this::node)
+                        .anyMatch(node -> node.state() == NodeState.DRAINING || node.removed());
+    }
+
     /** The nodes, other than removed ones, that share a shard with this one. */
     public Set<Integer> shardPeers(int node) {
         Set<Integer> peers = new TreeSet<>();

@@ -100,6 +100,16 @@ public final class DirectoryReporter {
                         seal -> loop.later(() -> directoryWriter.report(Reports.absence(node, version, seal))));
             }
         }
+        if (loop.directory.level() >= Build.THIRD_LEVEL) {
+            loop.directory.reportedAwayBy(loop.self()).stream().filter(failureDetector::reachable)
+                    .forEach(this::withdraw);
+        }
+    }
+
+    private void withdraw(int node) {
+        long version = loop.directory.version();
+        flusher.seal(Reports.presenceDigest(loop.cluster(), node, version),
+                seal -> loop.later(() -> directoryWriter.report(Reports.presence(node, version, seal))));
     }
 
     public List<Integer> unreachable() {

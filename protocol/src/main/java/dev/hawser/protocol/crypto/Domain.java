@@ -49,6 +49,7 @@ public enum Domain {
     WARRANT("hw2.warrant"),
     ERA_SECRET("hw3.era-secret"),
     ERA_ROOT("hw3.era-root"),
+    PRESENCE("hw3.presence"),
     CHECKED("hw1.checked");
     // @formatter:on
 

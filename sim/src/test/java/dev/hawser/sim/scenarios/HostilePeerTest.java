@@ -362,6 +362,8 @@ class HostilePeerTest {
         Stage.play(6, 1, s -> {
             Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
             Machine liar = leader.equals(s.a) ? s.b : s.a;
+            // Its own engine reaches C, and would withdraw the report.
+            s.dam((from, _, message) -> from.machine.equals(liar) && message instanceof Message.Report);
             long version = leader.boot().engine().directory().version();
             Seal seal = liar.signer().seal(Reports.absenceDigest(s.world.cluster(), s.c.node, version));
             for (int copy = 0; copy < 1000; copy++) {

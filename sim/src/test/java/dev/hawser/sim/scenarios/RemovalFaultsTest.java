@@ -131,4 +131,70 @@ class RemovalFaultsTest {
             assertEquals(List.of(DIRECTORY, 0), directory.hostedShards(7));
         });
     }
+
+    @Test
+    void aDrainEndsThoughItsOnlySpareDies() {
+        Stage.play(new Shape(5, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
+            s.operator.addNode();
+            s.until("the spare is added", s.operator::isIdle);
+            s.run(SECOND);
+            s.world.machine(6).cutPower();
+            s.operator.order(new Change.DrainNode(s.e.node));
+            Directory directory = s.world.history.directory();
+            s.until("the spare is chosen", () -> !directory.hostedShards(6).isEmpty());
+            s.until("the drain ends", () -> directory.hostedShards(s.e.node).isEmpty());
+            s.commit();
+        });
+    }
+
+    /** At no time does more than one of its four peers miss it. */
+    @Test
+    void reportsOfAbsencesThatHaveEndedDoNotAddUp() {
+        Stage.play(new Shape(5, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
+            s.operator.addNode();
+            for (Machine peer : List.of(s.a, s.b, s.c, s.d)) {
+                s.network.partition(List.of(peer), List.of(s.e));
+                s.run(6 * SECOND);
+                s.network.heal();
+                s.run(3 * SECOND);
+            }
+            assertEquals(NodeState.ACTIVE, s.world.history.directory().topology().node(s.e.node).state());
+        });
+    }
+
+    @Test
+    void aSpareThatHasReturnedIsNoLongerPassedOver() {
+        Stage.play(new Shape(5, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
+            for (int spare = 6; spare <= 7; spare++) {
+                s.operator.addNode();
+                s.until("the spare is added", s.operator::isIdle);
+            }
+            s.run(SECOND);
+            s.world.machine(6).cutPower();
+            s.world.machine(7).cutPower();
+            s.run(6 * SECOND);
+            s.world.machine(7).start();
+            s.run(3 * SECOND);
+            s.e.cutPower();
+            Directory directory = s.world.history.directory();
+            s.until("it is given up", () -> directory.topology().node(s.e.node).state() == NodeState.ABSENT);
+            assertEquals(List.of(), directory.hostedShards(6));
+        });
+    }
+
+    /** The base skips the configurations in which it left the shard, and was put back. */
+    @Test
+    void aNodeThatRejoinsFromABaseDoesNotTakeItsLostSeatForATwins() {
+        TrimmingTest.play(s -> {
+            Stage.Dam toC = s.dam((_, to, message) -> to == s.c.node
+                    && (message instanceof Message.Deltas || !s.world.history.configuration(0).isVoter(to)));
+            s.moveAndWait(s.a, s.b, s.d);
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c));
+            s.until("C is a learner", () -> s.world.history.configuration(0).member(s.c.node) != null);
+            TrimmingTest.trimAll(s, 5);
+            toC.remove();
+            s.untilMoved(s.a, s.b, s.c);
+            assertEquals(List.of(), s.c.boot().alarms());
+        });
+    }
 }
