@@ -10,6 +10,7 @@ import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ final class Candidate {
         }
         votes.put(vote.seal().node(), vote);
         List<Vote> electing = replica.electionQuorum().electing(votes.values(), host.peers());
-        if (electing == null || !votes.keySet().containsAll(witnesses())) {
+        if (electing == null || !votes.keySet().containsAll(witnesses()) || passesOverACopy()) {
             return;
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
@@ -99,6 +100,16 @@ final class Candidate {
                 && refusals.values().stream().filter(rival -> rival != 0 && peers.healthy(rival)).noneMatch(
                         rival -> replica.electionQuorum()
                                 .isMajority(undecided.or(node -> rival.equals(refusals.get(node)))));
+    }
+
+    /** A vouch that follows an accepted loss is for an emptied disk. So any member in reach must agree that its log is no better. */
+    private boolean passesOverACopy() {
+        Quorum quorum = replica.electionQuorum();
+        return ballot.preVote()
+                && !quorum.isMajority(node -> hasVoteThatCounts(node)
+                        && Objects.requireNonNull(votes.get(node)).incarnation()
+                                .recoveryStatus() == RecoveryStatus.RECOVERED)
+                && !quorum.isEveryone(node -> votes.containsKey(node) || !host.peers().reachable(node));
     }
 
     private boolean hasVoteThatCounts(int node) {

@@ -49,7 +49,7 @@ final class Voter {
             if (!Witnesses.objects(replica, ballot)) {
                 sign(replica, ballot, incarnation, grant);
             }
-        } else if (follower.electionTimer.standsByLeader()) {
+        } else if (follower.electionTimer.standsByLeader() || Witnesses.withholdsVote(replica)) {
             follower.electionTimer.defer(voteRequest);
         } else if (deserves(replica, voteRequest)) {
             follower.electionTimer.backed(ballot);

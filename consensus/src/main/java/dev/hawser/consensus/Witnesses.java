@@ -11,8 +11,9 @@ import java.util.stream.IntStream;
 
 /**
  * An election by everyone takes for granted that some voter's disk is current. Where the voters are {@linkplain Host#areFew
- * few}, all may be old copies, from before the shard grew. So a candidate that does not count first listens for news of the
- * directory, and then needs a pre-vote from each node of every generation that has been ordered since: its <i>witnesses</i>.
+ * few}, each may be an old copy from before the shard grew, or have missed that. So a voter that does not count first listens
+ * for news of the directory, and a candidate then needs a pre-vote from each node of every generation that has been ordered
+ * since: its <i>witnesses</i>.
  * A vouch takes the place of both.
  */
 public final class Witnesses {
@@ -29,6 +30,11 @@ public final class Witnesses {
     /** Whether the replica may not stand yet, since its node is still listening. */
     public static boolean areListenedFor(Replica replica) {
         return mayBeOld(replica) && !replica.host.hasListened(replica);
+    }
+
+    /** Whether it may give no pre-vote yet either. A member that missed the growth has nothing of its own to wait for. */
+    static boolean withholdsVote(Replica replica) {
+        return areNeeded(replica) && areListenedFor(replica);
     }
 
     /** The nodes, besides the voters, whose pre-votes the replica needs. */

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a node knows of whether its disk is a copy from a time when its shards had so few members that it could elect itself.
+ * What a node knows of whether its disk is a copy from a time when its shards had so few members that old disks could elect.
  * Such a disk may not even name the peers that the node has since been given, so they must be left the time to dial it.
  */
 public final class OldCopies {
@@ -55,7 +55,7 @@ public final class OldCopies {
         }
         boolean waited = loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS;
         boolean isDirectory = replica.shard() == Shards.DIRECTORY;
-        if (!areFew(replica.electors())) {
+        if (!areFew(replica.electors()) || foundsWithOthers(replica)) {
             // When every disk has been put back, another node's may have more of the directory than its members' do.
             return !isDirectory || waited || (dissenters() == 0
                     && loop.directory.peersOf(loop.self()).keySet().stream().allMatch(failureDetector::reachable));
@@ -65,9 +65,15 @@ public final class OldCopies {
                 && (loop.directory.hasReachedPin() || (isDirectory && replica.log().holds(loop.directory.pinned())));
     }
 
+    /** Of three, at least one disk is its node's own, and that shows any term that there has been. */
+    private static boolean foundsWithOthers(Replica replica) {
+        return replica.log().last().index() == 0 && !replica.hardState().lostData()
+                && replica.electors().voters().size() > 2;
+    }
+
     /**
      * Whether a shard here has few voters, and half of this node's peers have for some time had a directory that its own does not
-     * lead to. It may have been out of their reach while it listened. Call it at each tick.
+     * lead to. It may have been out of their reach while it listened. One peer cannot outvote three members. Call it at each tick.
      */
     public boolean isOutvoted(List<HostedShard> shards) {
         int dissenters = dissenters();
@@ -77,7 +83,8 @@ public final class OldCopies {
             agreedVersion = loop.directory.version();
         }
         return loop.now() - agreedAt > loop.timeouts.request()
-                && shards.stream().anyMatch(shard -> areFew(shard.replica.electors()));
+                && shards.stream().map(shard -> shard.replica.electors())
+                        .anyMatch(electors -> areFew(electors) && 2 * dissenters >= electors.voters().size());
     }
 
     private int dissenters() {

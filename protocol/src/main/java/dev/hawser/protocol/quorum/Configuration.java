@@ -61,11 +61,11 @@ public record Configuration(int generation, List<Integer> voters, int target, Li
     }
 
     /**
-     * Whether the voters could be a minority of a later generation, and so all have old disks. An operator can move a shard to
-     * five members whatever the cluster's setting.
+     * Whether those who must store the next move could be a minority of a later generation, and so all have old disks. An
+     * operator can move a shard to five members whatever the cluster's setting.
      */
     public boolean hasFewVoters(int replicasSetting) {
-        return 2 * (joint ? members.size() : voters.size()) < Math.max(5, replicasSetting);
+        return 2 * ((joint ? incoming : voters).size() / 2 + 1) < Math.max(5, replicasSetting);
     }
 
     public Electorate electorate() {

@@ -122,6 +122,25 @@ class LostMajorityTest {
         });
     }
 
+    /** The lost disks are a majority, and the fifth member stays away. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVouchedMajorityGoesOnFromTheBestCopyThatRuns(boolean isVouchedFor) {
+        Stage.play(s -> {
+            Reply.Appended kept = s.commit();
+            s.settle();
+            List<Machine> lost = List.of(s.a, s.b, s.c);
+            s.nodes.forEach(Machine::kill);
+            lost.forEach(Machine::wipe);
+            s.allBut(s.e).forEach(Machine::start);
+            s.run(5 * SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot(), true));
+            s.run(SECOND);
+            (isVouchedFor ? s.allBut(s.e) : lost).forEach(node -> s.operator.vouch(node.boot(), false));
+            assertEquals(kept.version(), s.read(s.a, null).head());
+        });
+    }
+
     @Test
     void lostDisksWithTheirFirstBootMarkersDoNotPassForNewOnes() {
         Stage.play(THREE_OF_FIVE, s -> {

@@ -12,7 +12,10 @@ import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -90,6 +93,33 @@ class OldCopiesTest {
             Stage.assertRefused(s.ask(s.a, s.newRead(null)), ErrorCode.UNAVAILABLE);
             Stage.assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE);
             s.endsDown();
+        });
+    }
+
+    /** C's disk is its own, so only a minority are old. Whole machines must hear of the growth; data folders have their pins. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoOldCopiesAndAMemberThatMissedTheGrowthToFiveElectNobody(boolean withBundles) {
+        Stage.play(Shape.plain(5, 3, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
+            s.recover();
+            s.run(SECOND);
+            List<Runnable> putBacks = Stream.of(s.a, s.b).map(node -> {
+                SimulatedDisk copy = node.disk.copy();
+                return withBundles ? node.copyWithBundle() : (Runnable) () -> node.restore(copy);
+            }).toList();
+            s.c.kill();
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c, s.d, s.e));
+            s.moveAndWait(s.a, s.b, s.c, s.d, s.e);
+            long acknowledged = s.commit().version();
+            s.run(3 * SECOND);
+
+            s.isolate(s.d, s.e);
+            putBacks.forEach(Runnable::run);
+            List.of(s.a, s.b, s.c).forEach(Machine::start);
+            s.never((withBundles ? 2 : 10) * SECOND, "the old generation leads", () -> s.anyLeads(s.a, s.b, s.c));
+            s.network.heal();
+            assertEquals(acknowledged, s.read(s.c, null).head());
         });
     }
 

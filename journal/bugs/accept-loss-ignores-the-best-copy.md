@@ -1,0 +1,10 @@
+# An accepted loss went on from empty disks, beside a member that had everything
+
+- **Found by.** A model tester, whose part was the core.
+- **How it showed.** Three of five disks were lost, one node was missing, and one ran with every event. After the two vouches that `status` advised, six of eight tenants had no events.
+- **Cause.** A vouch makes a vote count. After an accepted loss it is a vouch for an empty disk, and the three of those were a majority that needed no word from the fourth.
+- **Fix.** Unless recovered members alone are a majority, a candidate needs the pre-vote of every voter that it can reach (`Candidate.passesOverACopy`). A member that refuses, since its log is
+  better, may stand without a vouch of its own once another member has one.
+- **Not chosen.** Ordering the vouches in the command: the third lands within milliseconds of the second, so the election is a race. A time after which the candidate goes on: a slow survivor would lose its copy.
+- **Test.** `LostMajorityTest.aVouchedMajorityGoesOnFromTheBestCopyThatRuns`, and the planted `vouch-passes-over-a-copy`.
+- **Cost.** After a vouch, a member that sends heartbeats and no pre-votes holds the shard up until it is stopped.
