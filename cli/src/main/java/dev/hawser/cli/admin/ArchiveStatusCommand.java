@@ -55,8 +55,7 @@ public final class ArchiveStatusCommand extends AdminCommand {
         }
         List<String> lines = new ArrayList<>(List.of(report.archive.text()));
         if (!status.silent().isEmpty()) {
-            lines.add("No answer from " + Names.nodes(status.silent().keySet())
-                    + (archive.isWhole() ? "." : ", so some shards are not counted."));
+            lines.add("No answer from " + Names.nodes(status.silent().keySet()) + ".");
         }
         // Those in trouble first, and then the fullest.
         lines.addAll(Table.of("NODE FREE A-DAY DAYS-LEFT TROUBLE", report.nodes.stream()

@@ -11,17 +11,20 @@ import org.jspecify.annotations.Nullable;
  * The archive in {@code status} and {@code archive status}. Scripts rely on these names.
  *
  * @param url null if there is no archive
+ * @param lagBytes null, as is {@code lagSeconds}, while some shard has no leader to measure it
  * @param daysOfDiskLeft on {@code fullestNode}, if nothing more were trimmed; null while no log grows
  */
-public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int era, long bytes, long lagBytes,
-        long lagSeconds, long archivedEntries, long trimmedEntries, @Nullable Double daysOfDiskLeft,
+public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int era, long bytes, @Nullable Long lagBytes,
+        @Nullable Long lagSeconds, long archivedEntries, long trimmedEntries, @Nullable Double daysOfDiskLeft,
         @Nullable Integer fullestNode) {
     public static ArchiveLine of(ArchiveSummary archive) {
         ArchiveLocation location = archive.location();
         Integer fullest = archive.fullest();
+        boolean known = location == null || archive.isWhole();
         return new ArchiveLine(location == null ? null : location.url(),
                 location == null || !location.isS3() ? null : location.endpoint(), archive.era(), archive.bytes(),
-                archive.waitingBytes(), archive.lagSeconds(), archive.archivedEntries(), archive.trimmedEntries(),
+                known ? archive.waitingBytes() : null, known ? archive.lagSeconds() : null, archive.archivedEntries(),
+                archive.trimmedEntries(),
                 fullest == null ? null : days(Objects.requireNonNull(archive.nodes().get(fullest))), fullest);
     }
 
@@ -36,15 +39,22 @@ public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int e
                 : days > 999 ? "over 999" : String.format(Locale.ROOT, days < 10 ? "%.2f" : "%.0f", days);
     }
 
+    private String lag() {
+        if (lagSeconds == null || lagBytes == null) {
+            return " or more. Its lag is not known, since some shard has no leader to measure it.";
+        }
+        return lagSeconds == 0 && lagBytes == 0
+                ? ", with no lag."
+                : "; it lags by " + lagSeconds + " s and " + Sizes.of(lagBytes) + ".";
+    }
+
     public String text() {
         String disk = fullestNode == null ? "" : text(daysOfDiskLeft) + " days of disk left, on node " + fullestNode;
         if (url == null) {
             return "No archive, so nothing is trimmed or backed up" + (disk.isEmpty() ? "." : ": " + disk + ".");
         }
         return "Archive " + url + " holds " + Sizes.of(bytes)
-                + (lagSeconds == 0 && lagBytes == 0
-                        ? ", with no lag."
-                        : "; it lags by " + lagSeconds + " s and " + Sizes.of(lagBytes) + ".")
+                + lag()
                 + (trimmedEntries == 0
                         ? ""
                         : " Of its entries, "

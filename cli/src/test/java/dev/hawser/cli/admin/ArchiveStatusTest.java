@@ -1,0 +1,36 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ArchiveStatusTest {
+    @Test
+    void aShardWithNoLeaderIsNotSaidToHaveNoLag(@TempDir Path dir) throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            cluster.ok("archive set " + dir.resolve("archive"));
+            assertEquals(0, cluster.run(cluster.profile, new byte[]{'1'}, "append acme account").exit());
+            cluster.await("the lag shows", () -> lag(cluster).asLong() > 0);
+
+            cluster.stop(2, 3);
+            cluster.await("the lag is unknown", () -> {
+                JsonNode lag = lag(cluster);
+                assertTrue(lag.isNull() || lag.asLong() > 0, "no lag");
+                return lag.isNull();
+            });
+            cluster.awaitSaying("lag is not known");
+        }
+    }
+
+    private static JsonNode lag(OperatedCluster cluster) throws Exception {
+        return cluster.ok("archive status --json").json().get("lag_bytes");
+    }
+}
