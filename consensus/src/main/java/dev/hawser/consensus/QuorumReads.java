@@ -4,6 +4,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,7 +109,9 @@ final class QuorumReads {
     private boolean isProved(Round round) {
         return replica.quorum().confirms(node -> {
             Answer answer = round.answers.get(node);
-            if (answer == null || !replica.log.committed().isAtLeast(answer.synced)) {
+            // A vouch may be for an emptied disk, whose answer would hide what another member still has.
+            if (answer == null || answer.incarnation.recoveryStatus() != RecoveryStatus.RECOVERED
+                    || !replica.log.committed().isAtLeast(answer.synced)) {
                 return null;
             }
             answer.held = answer.held || replica.log.holds(answer.synced);

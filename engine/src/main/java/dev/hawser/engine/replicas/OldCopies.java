@@ -21,8 +21,8 @@ public final class OldCopies {
 
     private final Loop loop;
     private final FailureDetector failureDetector;
-    /** When each node that the directory does not know last called. */
-    private final Map<Integer, Long> strangers = new HashMap<>();
+    /** When each node last called that has sent no heartbeat since. */
+    private final Map<Integer, Long> callers = new HashMap<>();
     private boolean listening;
     private long listeningSince;
     /** When this node's directory was last level with most peers', or gaining on them. */
@@ -37,9 +37,8 @@ public final class OldCopies {
 
     /** A peer that knows this node's key to be retired hangs up before any heartbeat. Its certificate is then the only news. */
     public void calledBy(Peer caller) {
-        if (!loop.directory.topology().hasNode(caller.node())
-                && !loop.directory.isRetired(caller.node(), caller.keyRank())) {
-            strangers.put(caller.node(), loop.now());
+        if (!loop.directory.isRetired(caller.node(), caller.keyRank())) {
+            callers.put(caller.node(), loop.now());
         }
     }
 
@@ -61,7 +60,7 @@ public final class OldCopies {
                     && loop.directory.peersOf(loop.self()).keySet().stream().allMatch(failureDetector::reachable));
         }
         // The directory's own log can make the deltas that lead to the pin again.
-        return waited && dissenters() == 0
+        return waited && dissenters() == 0 && callers.isEmpty()
                 && (loop.directory.hasReachedPin() || (isDirectory && replica.log().holds(loop.directory.pinned())));
     }
 
@@ -88,9 +87,9 @@ public final class OldCopies {
     }
 
     private int dissenters() {
-        strangers.entrySet().removeIf(each -> loop.now() - each.getValue() > REMEMBER_CALLER_NANOS
-                || loop.directory.topology().hasNode(each.getKey()) || failureDetector.reachable(each.getKey()));
-        return strangers.size()
+        callers.entrySet().removeIf(each -> loop.now() - each.getValue() > REMEMBER_CALLER_NANOS
+                || failureDetector.reachable(each.getKey()));
+        return (int) callers.keySet().stream().filter(node -> !loop.directory.topology().hasNode(node)).count()
                 + failureDetector.peers(heartbeat -> !failureDetector.holdsDirectoryOf(heartbeat)).size();
     }
 

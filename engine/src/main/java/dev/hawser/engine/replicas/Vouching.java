@@ -41,7 +41,9 @@ public final class Vouching {
         showToAll();
         long changed = 0;
         for (HostedShard shard : shards.all()) {
-            changed += shard.replica.vouch(vouch) ? 1 : 0;
+            // A shard that has a leader has lost nothing, and its empty replica must not be able to count.
+            boolean concerned = !(vouch.acceptLoss() && shard.replica.isLed());
+            changed += concerned && shard.replica.vouch(vouch) ? 1 : 0;
         }
         return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
     }

@@ -15,6 +15,7 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -138,6 +139,48 @@ class LostMajorityTest {
             s.run(SECOND);
             (isVouchedFor ? s.allBut(s.e) : lost).forEach(node -> s.operator.vouch(node.boot(), false));
             assertEquals(kept.version(), s.read(s.a, null).head());
+        });
+    }
+
+    /** Both vouches are meant for another shard of those nodes. D has missed an append, and E is away. */
+    @Test
+    void emptiedDisksThatAreVouchedForProveNoReadFresh() {
+        Stage.play(s -> {
+            List<Machine> lost = List.of(s.b, s.c);
+            s.dam((_, to, message) -> to == s.d.node && message instanceof Message.ForShard shard && shard.shard() == 0
+                    && !(message instanceof Message.Ack));
+            s.dam((from, to, message) -> from.node() == s.a.node && to == s.d.node && message instanceof Message.Ack);
+            s.dam((_, to, message) -> to == s.d.node && message instanceof Message.Entries);
+            s.e.kill();
+            s.commit(s.a);
+            s.dam((_, to, message) -> Stage.ids(s.b, s.c).contains(to)
+                    && (message instanceof Message.Append || message instanceof Message.Entries
+                            || message instanceof Message.Copy));
+            lost.forEach(Machine::kill);
+            lost.forEach(Machine::wipe);
+            lost.forEach(Machine::start);
+            s.run(5 * SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot(), true));
+            s.run(SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot(), false));
+            s.run(SECOND / 10);
+            assertInstanceOf(Reply.Failure.class, s.ask(s.d, s.newRead(null)));
+        });
+    }
+
+    @Test
+    void aLossIsNotAcceptedInAShardThatHasALeader() {
+        Stage.play(s -> {
+            s.dam((_, to, message) -> to == s.b.node
+                    && (message instanceof Message.Append || message instanceof Message.Entries
+                            || message instanceof Message.Copy));
+            s.b.kill();
+            s.b.wipe();
+            s.b.start();
+            s.until("B has a leader", () -> s.replica(s.b) != null && s.replica(s.b).isLed());
+            s.operator.vouch(s.b.boot(), true);
+            s.run(SECOND);
+            assertEquals(RecoveryStatus.EMPTY, s.replica(s.b).incarnation().recoveryStatus());
         });
     }
 

@@ -124,13 +124,17 @@ class OldCopiesTest {
     }
 
     /** So it is when its peers refuse its key, and hang up. */
-    @Test
-    void aLoneVoterDoesNotElectItselfWhileANodeThatItDoesNotKnowCalls() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneVoterDoesNotElectItselfWhileANodeCallsAndSendsNoHeartbeat(boolean known) {
         play(s -> {
+            if (known) {
+                s.e.kill();
+            }
             s.a.kill();
             s.a.start();
             for (int call = 0; call < 8; call++) {
-                s.a.boot().engine().calledBy(new Peer(6, s.a.signer().keyCertificate().rank()));
+                s.a.boot().engine().calledBy(new Peer(known ? s.e.node : 6, s.a.signer().keyCertificate().rank()));
                 s.never(SECOND, "A leads", () -> s.anyLeads(s.a));
             }
         });
