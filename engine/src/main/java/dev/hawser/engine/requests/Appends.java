@@ -230,8 +230,12 @@ public final class Appends implements HostedShard.Listener {
             });
         } else if (repeats) {
             Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
-            unfinished.resume(shard.replica.term(), append, overlap);
-            compare(append, overlap, false, shard.replica.term(), loop.now() + loop.timeouts.archiveRead());
+            long term = shard.replica.term();
+            long deadline = loop.now() + loop.timeouts.archiveRead();
+            loop.platform.offload(false, () -> {
+                unfinished.resume(term, append, overlap);
+                compare(append, overlap, term, deadline);
+            });
         }
         return repeats;
     }
@@ -240,17 +244,17 @@ public final class Appends implements HostedShard.Listener {
      * Away from the loop, a page at a time, so that a long comparison takes turns with reads. What a slow archive leaves
      * undone at the deadline waits for the caller's next try.
      */
-    private void compare(PendingAppend append, Overlap overlap, boolean bulk, long term, long deadline) {
-        loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, history -> {
+    private void compare(PendingAppend append, Overlap overlap, long term, long deadline) {
+        Pages.serve(shard, set, append, history -> {
             if (overlap.advance(history)) {
                 return conclude(append, overlap);
             }
             if (history.isSlow() && loop.platform.nanos() - deadline > 0) {
                 return unfinished.keep(term, append, overlap);
             }
-            compare(append, overlap, true, term, deadline);
+            loop.platform.offload(true, () -> compare(append, overlap, term, deadline));
             return null;
-        }));
+        });
     }
 
     /** Returns the reply, or null if the append has new events and goes back to the loop with only those. */

@@ -9,7 +9,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's comparisons that a slow archive did not let end in time, so that each retry gets further. For any thread. */
+/** One shard's comparisons that a slow archive did not let end in time, so that each retry gets further. It hashes appends, so it is not for the loop. */
 final class UnfinishedOverlaps {
     private static final Reply.Failure UNFINISHED = Reply.Failure.ofTheArchive(
             "this append is still being compared with its archived events; send it again, and that goes on");
@@ -43,13 +43,18 @@ final class UnfinishedOverlaps {
         return UNFINISHED;
     }
 
-    synchronized void resume(long term, PendingAppend append, Overlap overlap) {
-        Id128 stream = append.unsequenced.streamKey();
-        Overlap.Progress progress = kept.keySet().stream().anyMatch(key -> key.stream.equals(stream))
-                ? kept.get(Key.of(term, append))
-                : null;
+    void resume(long term, PendingAppend append, Overlap overlap) {
+        Overlap.Progress progress = hasAny(append.unsequenced.streamKey()) ? find(Key.of(term, append)) : null;
         if (progress != null) {
             overlap.resume(progress);
         }
+    }
+
+    private synchronized boolean hasAny(Id128 stream) {
+        return kept.keySet().stream().anyMatch(key -> key.stream.equals(stream));
+    }
+
+    private synchronized Overlap.@Nullable Progress find(Key key) {
+        return kept.get(key);
     }
 }
