@@ -18,5 +18,10 @@ A model tester of this fix found the same with a pool of connections (`flood-shu
 
 **Cost.** Strangers may cost a port 100 failed handshakes a second, not 50.
 
-**Left.** Before a handshake, only its address tells a caller from noise. So ten or more addresses that each stay under five tries a second still compete with hosts that have never connected.
+**Slow addresses.** Ten or more that each stayed under five tries a second still filled the allowance of those that call seldom. That line now falls as the allowance fills: a host presses
+once its recent tries are a third of the room left, as in the pools. `hostsThatEachTrySlowlyShutOutNoNewcomer` has 25, 100 and 500 such hosts. Their overflow now goes to the other allowance, so
+`strangersTogetherHaveABoundHoweverManyTheyAre` was replaced: it asserts one burst for first tries, and exactly one more for any number of others. The bound on the port is unchanged.
+
+**Left, and no fix is possible.** Before a handshake, only its address tells a caller from noise. Addresses that each try once are exactly like newcomers, so any bound on the first refuses the second as often.
+It takes 50 new addresses a second. `ConnectionTest.aFloodWhoseAddressesEachTryOnceShutsOutNoNewcomer` is the known bug.
 A proxy is one host: more than 500 bad requests a second through it still delay its other callers.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new connection is never refused for lack of room: the oldest silent one is evicted. A handshake that succeeds
  * uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own. The
- * others share two: one for the hosts that call seldom, and one for those that press.
+ * others share two: one for the hosts that call seldom, and one for those that press. The fuller the first is, the fewer
+ * tries count as pressing, so it keeps room for whoever calls less often than the rest.
  */
 public final class HandshakeBudget {
     static final int MAX_WAITING = 512;
@@ -26,9 +27,12 @@ public final class HandshakeBudget {
     public static final long REFUSED = -1;
     private static final int SUCCESSES_PER_FAILURE = 10;
     private static final int KNOWN_HOSTS = 4096;
-    /** A stranger presses once it has tried more than five times a second, after a burst of 64. */
-    private static final long NANOS_EACH_TRY = TimeUnit.SECONDS.toNanos(1) / 5;
-    private static final long PRESSING_NANOS = 64 * NANOS_EACH_TRY;
+    /** A stranger presses once its recent tries are a third of the room that is left: 64 at once, or five a second, if it is alone. */
+    private static final int ROOM_PER_TRY = 3;
+    /** In this time a try fades to 1/e. */
+    private static final double FADING_NANOS = 17e9;
+    /** So that a host which stops pressing is soon forgiven. */
+    private static final int MOST_TRIES = 100;
 
     public interface Waiter {
         InetAddress source();
@@ -52,6 +56,12 @@ public final class HandshakeBudget {
         }
     }
 
+    private record Tries(double count, long at) {
+        double countAt(long now) {
+            return count * Math.exp(Math.min(0, at - now) / FADING_NANOS);
+        }
+    }
+
     /** It comes when the time and all of the allowance's refunds add up to {@code at}. */
     private record Turn(Allowance allowance, long at) {}
 
@@ -63,7 +73,7 @@ public final class HandshakeBudget {
     private final Allowance seldom = new Allowance();
     private final Allowance pressing = new Allowance();
     private final Map<InetAddress, Allowance> known = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<InetAddress, TokenBucket> strangersTries = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<InetAddress, Tries> strangersTries = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Whether a handshake from that host would be refused now, in which case this counts as its try. */
     synchronized boolean isSpent(InetAddress source, long now) {
@@ -75,15 +85,15 @@ public final class HandshakeBudget {
     }
 
     private Allowance allowance(InetAddress source, long now) {
-        TokenBucket tries = strangersTries.get(source);
-        return known.getOrDefault(source, tries != null && tries.debtNanos(now) >= PRESSING_NANOS ? pressing : seldom);
+        Tries tries = strangersTries.get(source);
+        double room = BURST - (double) seldom.bucket.debtNanos(now) / NANOS_EACH;
+        return known.getOrDefault(source,
+                tries != null && ROOM_PER_TRY * tries.countAt(now) >= room ? pressing : seldom);
     }
 
     private void countTry(InetAddress source, long now) {
-        TokenBucket tries = strangersTries.computeIfAbsent(source, host -> new TokenBucket());
-        if (tries.debtNanos(now) < PRESSING_NANOS + PRESSING_NANOS / 4) {
-            tries.take(NANOS_EACH_TRY, now);
-        }
+        strangersTries.compute(source,
+                (host, before) -> new Tries(before == null ? 1 : Math.min(MOST_TRIES, before.countAt(now) + 1), now));
         if (strangersTries.size() > KNOWN_HOSTS) {
             removeOldest(strangersTries.keySet());
         }

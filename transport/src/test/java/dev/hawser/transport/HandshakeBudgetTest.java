@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakeBudgetTest {
     private final HandshakeBudget budget = new HandshakeBudget();
@@ -33,6 +35,17 @@ class HandshakeBudgetTest {
         assertTrue(IntStream.range(0, 64).allMatch(i -> fail(101, TimeUnit.MINUTES.toNanos(1))));
     }
 
+    @ParameterizedTest
+    @CsvSource({"25, 250", "100, 1000", "500, 5000"})
+    void hostsThatEachTrySlowlyShutOutNoNewcomer(int hosts, int periodMillis) {
+        for (int millis = 0; millis < 60_000; millis += periodMillis / hosts) {
+            long now = TimeUnit.MILLISECONDS.toNanos(millis);
+            fail(1 + millis % periodMillis * hosts / periodMillis, now);
+            assertTrue(millis < 20_000 || millis % 500 != 0 || fail(10_000 + millis / 500, now),
+                    "at " + millis + " ms");
+        }
+    }
+
     @Test
     void aNewcomersPoolLeavesAFloodsQueueAtItsFirstSuccess() {
         IntStream.range(0, 1000).forEach(i -> fail(1, 0));
@@ -46,7 +59,8 @@ class HandshakeBudgetTest {
 
     @Test
     void strangersTogetherHaveABoundHoweverManyTheyAre() {
-        assertEquals(HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1 + i % 250, 0)).count());
+        assertEquals(HandshakeBudget.BURST, IntStream.range(0, 1000).filter(i -> fail(1 + i, 0)).count());
+        assertEquals(HandshakeBudget.BURST, IntStream.range(0, 100_000).filter(i -> fail(1 + i % 1000, 0)).count());
     }
 
     @Test
@@ -122,7 +136,7 @@ class HandshakeBudgetTest {
 
         @Override
         public InetAddress source() {
-            return Addresses.resolve("127.0.0." + host + ":1").getAddress();
+            return Addresses.resolve("127.0." + host / 256 + "." + host % 256 + ":1").getAddress();
         }
 
         @Override
