@@ -49,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     final DecoderMemory decoderMemory;
+    final HalfClose halfClose = new HalfClose(this::owesReply);
     private final HttpApi api;
     private final ConnectionBuffers.Tab tab;
     private final LoopShare.Valve valve;
@@ -129,6 +130,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
             decoderMemory.drained();
         }
         valve.listen(waiting.isEmpty());
+        if (!owesReply()) {
+            halfClose.review();
+        }
+    }
+
+    private boolean owesReply() {
+        return phase == Phase.SERVING || !waiting.isEmpty();
+    }
+
+    /** From any thread. A caller that has closed only its half cannot be told from one that has gone. */
+    private boolean isAwaited() {
+        return context.channel().isOpen() && !halfClose.inputEnded.isDone();
     }
 
     private void accept(HttpObject part) {
@@ -209,7 +222,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         body = EMPTY;
         bodySize = 0;
         Payer payer = reservation.payer();
-        var _ = api.serve(request, whole, context.channel(), reservation)
+        var _ = api.serve(request, whole, context.executor(), this::isAwaited, reservation)
                 .thenAccept(response -> respondWhenDue(payer, request, response.withoutBody(), join(response.body())));
     }
 
@@ -238,6 +251,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 reservation.close();
             });
             stream(request, response, content, rest);
+            var _ = halfClose.inputEnded.thenRun(this::close);
             return;
         }
         // Only what was read is ever withheld. A short reply is covered by the connection's slot.
@@ -266,6 +280,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (!waiting.isEmpty()) {
                 // Through the loop's queue, so that a pipelining caller neither deepens the stack nor hogs the thread.
                 context.executor().execute(this::drain);
+            } else {
+                halfClose.review();
             }
         });
     }

@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +78,11 @@ final class HttpApi {
         connections.increment();
         channel.closeFuture().addListener(_ -> connections.decrement());
         lobby.enter(channel);
-        Connection connection = new Connection(this, buffers.open(channel), LoopShare.join(channel,
-                channel.remoteAddress() instanceof InetSocketAddress host ? host.getAddress() : Payer.STRANGERS));
+        ConnectionBuffers.Tab tab = buffers.open(channel);
+        LoopShare.Valve valve = LoopShare.join(channel,
+                channel.remoteAddress() instanceof InetSocketAddress host ? host.getAddress() : Payer.STRANGERS);
+        Connection connection = new Connection(this, tab, valve);
+        channel.pipeline().addAfter(channel.pipeline().context(valve).name(), null, connection.halfClose);
         // A connection reads no further while a request waits, and pays for those that do, so any number may be pipelined.
         channel.pipeline().addLast(connection.decoderMemory, new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.HEAD_BYTES).setMaxHeaderSize(HttpLimits.HEAD_BYTES)
@@ -87,13 +92,13 @@ final class HttpApi {
     }
 
     /** Never fails: every error becomes a problem response. */
-    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Channel channel, Reservation reservation) {
+    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Executor loop, BooleanSupplier isAwaited,
+            Reservation reservation) {
         CompletableFuture<Response> response;
         try {
             Target target = Target.parse(request.uri());
             response = endpoints.find(request.method().name(), target.path())
-                    .serve(new HttpCall(target, request.headers(), body, channel.eventLoop(), channel::isOpen,
-                            reservation));
+                    .serve(new HttpCall(target, request.headers(), body, loop, isAwaited, reservation));
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One whole HTTP request.
  *
  * @param loop the connection's thread. Replies are encoded there, never on the engine's.
- * @param isAwaited whether the caller's connection is still open. Any thread may ask.
+ * @param isAwaited whether the caller's connection is still open in both directions. Any thread may ask.
  * @param reservation lasts until the reply has left
  */
 record HttpCall(Target target, HttpHeaders headers, byte[] body, Executor loop, BooleanSupplier isAwaited,

@@ -13,6 +13,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Resource;
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Refusal;
@@ -22,6 +23,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +122,17 @@ class ConnectionTest implements Backend {
     }
 
     @Test
+    void aCallerWhoseInputHasEndedIsAnsweredButNotWaitedFor() {
+        EmbeddedChannel channel = open();
+        api.endpoints().add("GET", "/wait", call -> send(new Request.Routes(""))
+                .thenApply(_ -> Response.text("awaited: " + call.isAwaited().getAsBoolean())));
+        exchange(channel, get("/wait"));
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        assertTrue(answer(channel, new Reply.Result(new byte[0])).endsWith("awaited: false"));
+        assertFalse(channel.isOpen());
+    }
+
+    @Test
     void anOversizedBodyIsRefusedBeforeItIsSent() {
         EmbeddedChannel channel = open();
         String out = exchange(channel, post("good", 1L << 40).replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n"));
@@ -202,6 +215,17 @@ class ConnectionTest implements Backend {
         assertFalse(channel.isOpen());
         assertEquals(List.of(Refusal.HANDSHAKE_RATE), refusals);
         assertTrue(exchange(arrive(budget, 2), get("/healthz")).startsWith("HTTP/1.1 200"));
+    }
+
+    /** Only an address is known before a handshake, so whatever bounds these bounds a newcomer too. */
+    @Test
+    void aFloodWhoseAddressesEachTryOnceShutsOutNoNewcomer() {
+        HandshakeBudget budget = new HandshakeBudget();
+        IntStream.range(0, 2000).forEach(host -> budget.reserve(new UnauthenticatedConnection(new EmbeddedChannel(),
+                InetAddress.ofLiteral("127.1." + host / 256 + "." + host % 256), budget,
+                ChannelInboundHandlerAdapter::new, refusals::add), now, TimeUnit.SECONDS.toNanos(4)));
+        exchange(arrive(budget, 1), get("/healthz"));
+        KnownBug.shows("[HANDSHAKE_RATE]", () -> assertEquals(List.of(), refusals));
     }
 
     @Test

@@ -14,9 +14,7 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.directory.records.Access;
 import dev.hawser.node.http.HttpCluster.Answer;
-import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -27,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,19 +98,32 @@ class ResumeTest {
     @Test
     void aCallerThatClosesItsHalfOfTheConnectionGetsItsReplies() throws IOException {
         String key = cluster.tenant("half", 1);
-        URI node = cluster.request(1, key, "/").build().uri();
         String body = "{\"events\": [{\"data\": 1}]}";
-        try (Socket socket = cluster.http.sslContext().getSocketFactory().createSocket(node.getHost(),
+        String head = " HTTP/1.1\r\nAuthorization: Bearer " + key + "\r\n";
+        String append = "POST /v1/tenants/half/streams/s/events" + head + "Content-Length: " + body.length()
+                + "\r\n\r\n" + body;
+        for (int appends : List.of(0, 1, 3, 100)) {
+            String replies = halfClosed(append.repeat(appends) + append.substring(0, 10 * (appends % 2)));
+            assertEquals(appends, replies.split("HTTP/1.1 201", -1).length - 1, replies);
+        }
+        // More than the sockets hold.
+        cluster.nodes.admin().append("half", "big", List.of(Events.binary("", new byte[1 << 20])));
+        String pages = halfClosed(("GET /v1/tenants/half/streams/big/events" + head + "\r\n").repeat(8));
+        assertEquals(8, pages.split("served_by", -1).length - 1);
+        assertTrue(halfClosed("GET /v1/tenants/half/feed" + head + "Accept: text/event-stream\r\n\r\n")
+                .startsWith("HTTP/1.1 200"));
+    }
+
+    /** All that the node sends until it closes. */
+    private static String halfClosed(String requests) throws IOException {
+        URI node = cluster.request(1, "", "/").build().uri();
+        try (SSLSocket socket = (SSLSocket) cluster.http.sslContext().getSocketFactory().createSocket(node.getHost(),
                 node.getPort())) {
-            socket.getOutputStream()
-                    .write(("POST /v1/tenants/half/streams/s/events HTTP/1.1\r\nAuthorization: Bearer " + key
-                            + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body).repeat(3)
-                            .getBytes(StandardCharsets.US_ASCII));
+            socket.startHandshake();
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
             socket.shutdownOutput();
             socket.setSoTimeout(40_000);
-            String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
-            KnownBug.shows("no reply", () -> assertTrue(replies.matches("(?s)(HTTP/1.1 201.*){3}"),
-                    replies.matches("(?s)(HTTP/1.1 201[^}]*}){0,2}") ? "no reply to the last" : replies));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
         }
     }
 
@@ -121,6 +133,7 @@ class ResumeTest {
         append("latest", 3);
         String feed = "/v1/tenants/latest/feed?start=end";
         String id = "id: " + cursor(key, feed);
+        assertEquals(List.of(": following", id, ""), firstLines(cluster.request(1, key, feed), 3));
         assertEquals(List.of(": following", id, ""),
                 firstLines(cluster.request(1, key, feed).header("Cache-Control", "no-cache"), 3));
         assertEquals(List.of(": following", id, "event: start", "data:", ""),
