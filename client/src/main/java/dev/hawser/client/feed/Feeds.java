@@ -40,6 +40,9 @@ public final class Feeds {
         default Reply.@Nullable Failure hold(List<StoredEvent> events) {
             return null;
         }
+
+        /** Hears of held events that have been dropped unread. */
+        default void release(List<StoredEvent> events) {}
     }
 
     private final Sender sender;
@@ -145,6 +148,18 @@ public final class Feeds {
     public String beginning(FeedScope scope) {
         scheduler.requireMayBlock();
         return parse(null, scope, await(shardsOf(scope)).width()).text();
+    }
+
+    /** How many shards the feed reads. */
+    public CompletableFuture<Integer> widthAsync(FeedScope scope) {
+        return handOver(shardsOf(scope).thenApply(FeedShards::width));
+    }
+
+    /** Whether the cursor is before {@code other}, another of the feed's, in any shard. It asks none. */
+    public boolean isBehind(FeedScope scope, String cursor, String other) {
+        scheduler.requireMayBlock();
+        int width = await(shardsOf(scope)).width();
+        return parse(cursor, scope, width).isBehind(parse(other, scope, width));
     }
 
     /** How far a reader with this cursor is behind. It reads the events to count them. */

@@ -11,9 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class Follower implements AutoCloseable {
     /** Slots waiting for room in the window. Every other slot has one request or one retry under way. */
     private final ArrayDeque<Integer> due = new ArrayDeque<>();
     private final List<Slice> held = new ArrayList<>();
+    /** Answers that wait for a thread, by slot. Not in their futures, which queued tasks can keep long after a page is paid for. */
+    private final Map<Integer, Fetched> arrived = new ConcurrentHashMap<>();
     /** By slot. */
     private final List<Progress> progress;
     /** As it stood when events last began to be held. */
@@ -42,7 +46,7 @@ public final class Follower implements AutoCloseable {
     private final Set<Integer> late = new HashSet<>();
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
     private Reply.@Nullable Failure refusal;
-    private boolean closed;
+    private volatile boolean closed;
 
     Follower(FeedShards shards, Cursor start, Scheduler scheduler) {
         this.shards = shards;
@@ -73,7 +77,7 @@ public final class Follower implements AutoCloseable {
 
     /** As {@link #next}. Ask again only when the last call has completed. */
     public CompletableFuture<FeedBatch> nextAsync(Duration wait) {
-        return arrival(wait).thenApplyAsync(arrived -> take(), scheduler.callbacks());
+        return arrival(wait).thenApplyAsync(came -> take(), scheduler.callbacks());
     }
 
     /**
@@ -112,6 +116,7 @@ public final class Follower implements AutoCloseable {
             deliveredCurrentAt = currentAt();
             closed = true;
             held.clear();
+            arrived.clear();
             waiting = arrival;
         }
         waiting.complete(false);
@@ -124,7 +129,7 @@ public final class Follower implements AutoCloseable {
         CompletableFuture<Boolean> waiting = scheduler.newFuture();
         arrival = waiting;
         Future<?> timer = scheduler.schedule(() -> waiting.complete(false), TimeUnit.MILLISECONDS.convert(wait));
-        return waiting.whenComplete((arrived, error) -> timer.cancel(false));
+        return waiting.whenComplete((came, error) -> timer.cancel(false));
     }
 
     private synchronized FeedBatch take() {
@@ -160,17 +165,22 @@ public final class Follower implements AutoCloseable {
     }
 
     private void ask(int slot, int limit, int waitMillis) {
-        CompletableFuture<Fetched> answer = shards.fetch(fetched.place(slot), limit,
-                progress.get(slot).ask(waitMillis));
+        CompletableFuture<Void> answer = shards.fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
+                .thenAccept(reply -> {
+                    arrived.put(slot, reply);
+                    if (closed) {
+                        arrived.clear();
+                    }
+                });
         if (limit > 0 && !narrow()) {
             Future<?> timer = scheduler.schedule(() -> overdue(slot, answer), Progress.OVERDUE_MILLIS);
             CompletableFuture<Boolean> unused = answer.thenApply(answered -> timer.cancel(false));
         }
-        CompletableFuture<Void> unused = answer.thenAcceptAsync(reply -> receive(slot, limit > 0, reply), scheduler);
+        CompletableFuture<Void> unused = answer.thenRunAsync(() -> receive(slot, limit > 0), scheduler);
     }
 
     /** Shards go down together, so those that wait for room first show that they still answer. */
-    private synchronized void overdue(int slot, CompletableFuture<Fetched> answer) {
+    private synchronized void overdue(int slot, CompletableFuture<Void> answer) {
         if (!answer.isDone()) {
             fetching -= late.size() < FeedShards.WINDOW && late.add(slot) ? 1 : 0;
             while (!due.isEmpty()) {
@@ -179,11 +189,12 @@ public final class Follower implements AutoCloseable {
         }
     }
 
-    private void receive(int slot, boolean wasFetch, Fetched reply) {
+    private void receive(int slot, boolean wasFetch) {
         CompletableFuture<Boolean> waiting;
         synchronized (this) {
             fetching -= wasFetch && !late.remove(slot) ? 1 : 0;
-            if (stopped()) {
+            Fetched reply = arrived.remove(slot);
+            if (reply == null || stopped()) {
                 return;
             }
             if (reply instanceof Fetched.Refused refused) {

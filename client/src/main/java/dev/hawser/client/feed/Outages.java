@@ -50,13 +50,15 @@ final class Outages {
 
     /** The page of these slots, or null if it is given up because one of them has turned out not to answer. */
     @Nullable
-    FeedBatch await(CompletableFuture<FeedBatch> page, Cursor at, int[] slots) {
+    FeedBatch await(Pager pager, Cursor at, int[] slots) {
+        CompletableFuture<FeedBatch> page = pager.fill();
         if (!Feeds.endsWithin(page, PATIENCE_MILLIS)) {
             CompletableFuture<Void> answers = CompletableFuture.allOf(IntStream.of(slots)
                     .mapToObj(slot -> probes.computeIfAbsent(slot, same -> probe(at, slot, null)).answer)
                     .toArray(CompletableFuture<?>[]::new));
             Feeds.endsWithin(CompletableFuture.anyOf(page, answers), PATIENCE_MILLIS);
             if (!page.isDone() && IntStream.of(slots).anyMatch(this::isOut)) {
+                pager.abandon();
                 return null;
             }
         }

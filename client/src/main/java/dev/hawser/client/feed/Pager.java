@@ -8,11 +8,16 @@ import dev.hawser.client.HawserException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one page from a feed's shards, a few at a time and in turn, each with an equal share of the room left.
@@ -41,6 +46,9 @@ final class Pager {
     private final boolean turnIsOver;
     private boolean firstWave = true;
     private int probes = FEWEST_PROBES;
+    /** The answers of the wave under way, in its order. Kept here and not in their futures, which a silent shard holds. */
+    private final SortedMap<Integer, Fetched> arrived = new TreeMap<>();
+    private boolean abandoned;
     private int count;
     private long bytes;
 
@@ -71,6 +79,20 @@ final class Pager {
         return ask(wave, shards.scope().types().isEmpty() ? (limit - count + wave - 1) / wave : Limits.PAGE_EVENTS);
     }
 
+    /** Lets go of what has come, and of what still does. The page then fails. */
+    synchronized void abandon() {
+        abandoned = true;
+        Stream.concat(slices.stream(), arrived.values().stream()).forEach(this::release);
+        slices.clear();
+        arrived.clear();
+    }
+
+    private void release(Fetched fetched) {
+        if (fetched instanceof Slice slice) {
+            shards.sender().release(slice.events());
+        }
+    }
+
     private int beginTurns(int most) {
         while (current.size() < most && !waiting.isEmpty()) {
             current.add(waiting.remove());
@@ -79,23 +101,43 @@ final class Pager {
     }
 
     private CompletableFuture<FeedBatch> ask(int wave, int share) {
-        List<CompletableFuture<Fetched>> replies = current.stream().limit(wave)
-                .map(slot -> shards.fetch(reached.place(slot), share, 0)).toList();
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(done -> absorb(replies, share > 0), executor);
+        List<Integer> slots = current.stream().limit(wave).toList();
+        return CompletableFuture
+                .allOf(IntStream.range(0, slots.size())
+                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0)
+                                .thenAccept(reply -> arrive(rank, reply)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenComposeAsync(done -> {
+                    FeedBatch page = absorb(share > 0);
+                    return page == null ? fill() : CompletableFuture.completedFuture(page);
+                }, executor);
     }
 
-    private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Fetched>> replies, boolean fetched) {
+    private synchronized void arrive(int rank, Fetched reply) {
+        if (abandoned) {
+            release(reply);
+        } else {
+            arrived.put(rank, reply);
+        }
+    }
+
+    /** Null if the page needs another wave. */
+    private synchronized @Nullable FeedBatch absorb(boolean fetched) {
+        if (abandoned) {
+            throw new CancellationException();
+        }
+        List<Fetched> replies = List.copyOf(arrived.values());
+        arrived.clear();
         // Also from shards that this page has no room for: a reader should not go on with a cursor that is refused.
-        for (CompletableFuture<Fetched> reply : replies) {
-            if (reply.join() instanceof Fetched.Refused refused && !refused.failure().code().isPassing()) {
+        for (Fetched reply : replies) {
+            if (reply instanceof Fetched.Refused refused && !refused.failure().code().isPassing()) {
                 throw HawserException.of(refused.failure());
             }
         }
         Reply.Failure trouble = null;
         for (int i = 0; i < replies.size() && !full(); i++) {
             int slot = current.remove();
-            Fetched reply = replies.get(i).join();
+            Fetched reply = replies.get(i);
             if (!(reply instanceof Fetched.Refused refused)) {
                 take(reply.expect(Slice.class).first(limit - count));
             } else if (fetched) {
@@ -111,13 +153,13 @@ final class Pager {
             throw HawserException.of(trouble);
         }
         if (current.isEmpty() && waiting.isEmpty()) {
-            return CompletableFuture.completedFuture(new FeedBatch(start, slices, false));
+            return new FeedBatch(start, slices, false);
         }
         if (trouble == null && !full() && System.nanoTime() - began < LONGEST_NANOS) {
-            return fill();
+            return null;
         }
         start.turnTo((current.isEmpty() ? waiting : current).element(), turnIsOver ? 0 : start.pagesInTurn() + 1);
-        return CompletableFuture.completedFuture(new FeedBatch(start, slices, true));
+        return new FeedBatch(start, slices, true);
     }
 
     private void take(Slice slice) {

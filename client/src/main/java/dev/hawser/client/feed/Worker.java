@@ -272,7 +272,7 @@ public final class Worker implements AutoCloseable {
             return null;
         }
         FeedBatch batch = outages.await(new Pager(shards, done.copy(), Math.min(batchSize, group.limit()), scheduler,
-                slot -> Arrays.binarySearch(slots, slot) >= 0).fill(), done, slots);
+                slot -> Arrays.binarySearch(slots, slot) >= 0), done, slots);
         if (batch == null) {
             return fetch();
         }

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,51 @@ class FeedOutageTest {
         }
         slow.complete(new Reply.FeedPage(List.of(), 0, false));
         assertEquals(counts ? 1 : 0, found.join());
+    }
+
+    /** A server stops charging for a page once it is sent or its reader has gone, however long its threads' queue is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFollowersQueuedTasksKeepNoPage(boolean isRead) throws InterruptedException {
+        BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
+        List<CompletableFuture<Reply>> fetches = new ArrayList<>();
+        Feeds feeds = new Feeds(request -> {
+            if (!(request instanceof Request.Feed feed)) {
+                return CompletableFuture.completedFuture(new Reply.Located(new ShardRange(0, 8, 8)));
+            }
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            if (feed.limit() > 0) {
+                fetches.add(reply);
+            } else if (feed.shard() == 0 && feed.after() == 0) {
+                reply.complete(new Reply.FeedPage(List.of(), 0, true));
+            }
+            return reply;
+        }, "key", "c", queue::add);
+        CompletableFuture<Follower> opened = feeds.followAsync(ACME, null);
+        while (fetches.isEmpty() || !opened.isDone()) {
+            queue.take().run();
+        }
+        Runnable overdue = queue.take();
+        WeakReference<Event> event = answer(fetches.remove(0));
+        if (isRead) {
+            queue.take().run();
+            assertEquals(1, opened.join().nextAsync(WAIT).join().events().size());
+        } else {
+            opened.join().close();
+        }
+        for (int round = 0; round < 100 && event.get() != null; round++) {
+            System.gc();
+        }
+        assertNull(event.get());
+        opened.join().close();
+        overdue.run();
+        queue.forEach(Runnable::run);
+    }
+
+    private static WeakReference<Event> answer(CompletableFuture<Reply> fetch) {
+        Event event = Event.json("e", "", "1");
+        fetch.complete(new Reply.FeedPage(List.of(new StoredEvent("acme", "s", 1, 1, 0, event)), 1, false));
+        return new WeakReference<>(event);
     }
 
     @Test

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -232,6 +238,34 @@ class WorkerTest extends GroupFixture {
         }
         assertEquals(WIDTH, live.shards().size());
         assertEquals(ErrorCode.UNAVAILABLE, live.trouble().code());
+    }
+
+    @Test
+    void aPageThatIsGivenUpLeavesItsRoomToTheNext() {
+        AtomicInteger room = new AtomicInteger(3);
+        Feeds.Sender tight = new Feeds.Sender() {
+            @Override
+            public CompletableFuture<Reply> send(Request request) {
+                return WorkerTest.this.send(request);
+            }
+
+            @Override
+            public Reply.Failure hold(List<StoredEvent> events) {
+                return room.getAndUpdate(left -> left < events.size() ? left : left - events.size()) < events.size()
+                        ? Reply.Failure.of(ErrorCode.OVERLOADED, "no room")
+                        : null;
+            }
+
+            @Override
+            public void release(List<StoredEvent> events) {
+                room.addAndGet(events.size());
+            }
+        };
+        Worker worker = new Feeds(tight, "key", "cluster", ForkJoinPool.commonPool()).worker(GROUP, () -> now).start();
+        shards.silent.add(worker.shards().get(0));
+        assertEquals(shards.append("acme", shards.streamOn(worker.shards().get(1)), 3),
+                worker.next(Duration.ZERO).events());
+        assertEquals(0, room.get());
     }
 
     @Test

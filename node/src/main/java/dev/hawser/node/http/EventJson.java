@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes stored events as JSON, for replies and for the command line. One thread uses each. */
@@ -27,6 +28,15 @@ public final class EventJson {
         KEPT, SPACES,
         /** For server-sent events: a line break starts a new data line, so none can start another field. */
         DATA_LINES;
+
+        /** At most so many bytes are added to a payload by {@link #DATA_LINES}. */
+        static int dataLineBytes(byte[] data) {
+            int breaks = 0;
+            for (byte each : data) {
+                breaks += each == '\n' || each == '\r' ? 1 : 0;
+            }
+            return breaks * "data: ".length();
+        }
 
         byte[] applyTo(byte[] data) {
             if (this == KEPT) {
@@ -94,16 +104,19 @@ public final class EventJson {
 
     /** Calls {@code write} with the place of each event. That takes longer than fetching them, so cores share it. */
     public static List<ByteBuffer> pieces(List<StoredEvent> events, Each write) {
-        return pieces(events, PIECE_BYTES, write);
+        return pieces(events, PIECE_BYTES, _ -> 0, write);
     }
 
-    static List<ByteBuffer> pieces(List<StoredEvent> events, int pieceBytes, Each write) {
+    /** @param added about how much {@code write} puts around and into an event */
+    static List<ByteBuffer> pieces(List<StoredEvent> events, int pieceBytes, ToIntFunction<StoredEvent> added,
+            Each write) {
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
             int bytes = 0;
             while (to < events.size() && bytes < pieceBytes) {
-                bytes += FIELD_BYTES + events.get(to++).event().size();
+                StoredEvent event = events.get(to++);
+                bytes += FIELD_BYTES + event.event().size() + added.applyAsInt(event);
             }
             pieces.add(new Piece(from, to, bytes));
         }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,14 @@ final class EventStream implements Response.Chunks {
     /** So much is sent on the strength of one check of the key, unless one message is larger. */
     private static final int PIECE_BYTES = 48 << 10;
 
+    /** The most that a shard adds to a cursor, short of a billion entries. */
+    private static final int ID_BYTES_A_SHARD = 14;
+
     private final Follower follower;
     private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
+    private final ToIntFunction<StoredEvent> framing;
     private final Supplier<CompletableFuture<Reply>> keyCheck;
     private final Duration heartbeat;
     private final Executor encoder;
@@ -42,14 +47,23 @@ final class EventStream implements Response.Chunks {
     private boolean ended;
 
     /** @param keyCheck is refused once the reader's key can no longer be honoured */
-    EventStream(Follower follower, FeedLease lease, FeedScope scope, Supplier<CompletableFuture<Reply>> keyCheck,
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, int width,
+            Supplier<CompletableFuture<Reply>> keyCheck,
             Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
+        this.framing = framing(scope, width);
         this.keyCheck = keyCheck;
         this.heartbeat = heartbeat;
         this.encoder = encoder;
+    }
+
+    /** What a message adds to an event of a feed of so many shards. Its id, or its data lines, can be most of it. */
+    static ToIntFunction<StoredEvent> framing(FeedScope scope, int width) {
+        int id = scope.tenant() == null ? 0 : ID_BYTES_A_SHARD * width;
+        return stored -> id + EventJson.Breaks.dataLineBytes(stored.event().metadata())
+                + (stored.event().json() ? EventJson.Breaks.dataLineBytes(stored.event().data()) : 0);
     }
 
     static boolean isAskedFor(HttpHeaders request) {
@@ -134,8 +148,9 @@ final class EventStream implements Response.Chunks {
             return List.of(message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES)));
         }
         return EventJson
-                .pieces(events, PIECE_BYTES, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
-                        .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
+                .pieces(events, PIECE_BYTES, framing,
+                        (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
+                                .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
                 .stream().map(List::of).toList();
     }
 

@@ -87,10 +87,12 @@ final class FeedEndpoints {
         call.reserve(Resource.STREAMS, 1);
         Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
         String known = place(call.target(), call.headers());
-        return from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
-                follower -> new EventStream(follower, lease, scope, () -> backend.send(keyCheck), limits.heartbeat(),
-                        bulk)
-                        .response(call.headers(), known == null ? start : null)));
+        return from(call, feeds, scope, known, start -> feeds.widthAsync(scope).thenCompose(width -> {
+            lease.addToEach(EventStream.framing(scope, width));
+            return feeds.followAsync(scope, start)
+                    .thenApply(follower -> new EventStream(follower, lease, scope, width, () -> backend.send(keyCheck),
+                            limits.heartbeat(), bulk).response(call.headers(), known == null ? start : null));
+        }));
     }
 
     /** Reads from the cursor, or from the cut if a restore lost its place and the caller accepts that. */

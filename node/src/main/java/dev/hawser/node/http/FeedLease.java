@@ -9,6 +9,7 @@ import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +21,18 @@ final class FeedLease implements Feeds.Sender {
 
     private final Feeds.Sender sender;
     private final Reservation reservation;
+    private volatile ToIntFunction<StoredEvent> added = _ -> 0;
     private long fetched;
     private long sending;
 
     FeedLease(Feeds.Sender sender, Reservation reservation) {
         this.sender = sender;
         this.reservation = reservation;
+    }
+
+    /** For a reader whose events grow by so many bytes on their way. Call it before any is fetched. */
+    void addToEach(ToIntFunction<StoredEvent> bytes) {
+        added = bytes;
     }
 
     @Override
@@ -42,6 +49,17 @@ final class FeedLease implements Feeds.Sender {
             }
             fetched += bytes;
             return null;
+        }
+    }
+
+    @Override
+    public void release(List<StoredEvent> events) {
+        long bytes = bytes(events);
+        synchronized (this) {
+            if (bytes > 0) {
+                fetched -= bytes;
+                reservation.resize(Resource.BYTES, Math.min(fetched + sending, reservation.amount(Resource.BYTES)));
+            }
         }
     }
 
@@ -66,7 +84,7 @@ final class FeedLease implements Feeds.Sender {
         return plenty || feed.limit() <= SHORT_PAGE_EVENTS ? feed : feed.withLimit(SHORT_PAGE_EVENTS);
     }
 
-    private static long bytes(List<StoredEvent> events) {
-        return HttpLimits.COPIES * Footprint.of(events);
+    private long bytes(List<StoredEvent> events) {
+        return HttpLimits.COPIES * (Footprint.of(events) + events.stream().mapToLong(added::applyAsInt).sum());
     }
 }

@@ -63,6 +63,15 @@ class FeedLeaseTest {
     }
 
     @Test
+    void whatIsDroppedUnreadIsGivenBack() {
+        FeedLease lease = lease();
+        assertTrue(fetch(lease, 2048));
+        assertTrue(fetch(lease, MIB));
+        lease.release(events(MIB));
+        assertEquals(HttpLimits.COPIES * Footprint.of(events(2048)), pools.get(Resource.BYTES).used());
+    }
+
+    @Test
     void whatAFollowerFetchesAheadIsHeld() {
         eventBytes = MIB;
         try (Follower _ = new Feeds(lease(), "key", "c", ForkJoinPool.commonPool()).follow(FeedScope.ofTenant("t"),

@@ -32,6 +32,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Event streams and workers' steps while things change under them, over one shard in memory. */
 @Timeout(60)
@@ -42,6 +44,8 @@ class LongCallsTest implements Backend {
     private final GroupEndpoints groups = new GroupEndpoints(this, new ReadAhead(0));
     private final List<Event> saves = new ArrayList<>();
     private volatile int events;
+    private volatile Event event = Event.binary("e", "", new byte[2000]);
+    private volatile int width = 1;
     private final AtomicInteger feedRequests = new AtomicInteger();
     /** So many requests for the feed are still to fail. */
     private final AtomicInteger outages = new AtomicInteger();
@@ -59,6 +63,21 @@ class LongCallsTest implements Backend {
         revoked = true;
         assertTrue(text(stream.next().join()).startsWith("event: problem"));
         assertEquals(List.of(), stream.next().join());
+        stream.close();
+    }
+
+    /** A reader that has stalled is charged for the ids of a wide feed, and for the lines of a tall payload. */
+    @ParameterizedTest
+    @CsvSource({"256, 0, 3500", "1, 2000, 14000"})
+    void aStreamHoldsRoomForAllThatItAddsToItsEvents(int shards, int lineBreaks, int messageBytes) {
+        width = shards;
+        events = 200;
+        event = Event.json("e", "", "[" + "\n".repeat(lineBreaks) + "]");
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofTenant("t")).serve(call("/v1/tenants/t/feed", "", new AtomicBoolean(true))).join()
+                .rest();
+        assertTrue(text(stream.next().join()).length() < 64 << 10);
+        assertTrue(pools.get(Resource.BYTES).used() > (long) HttpLimits.COPIES * events * messageBytes);
         stream.close();
     }
 
@@ -125,10 +144,11 @@ class LongCallsTest implements Backend {
 
     @Override
     public synchronized CompletableFuture<Reply> send(Request request) {
-        return request instanceof Request.Feed feed && feed.after() >= events && feed.waitMillis() > 1
-                ? new CompletableFuture<>()
-                : CompletableFuture.completedFuture(
-                        revoked ? Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked") : answer(request));
+        return request instanceof Request.Feed feed && (feed.shard() > 0 || feed.after() >= events)
+                && feed.waitMillis() > 1
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(
+                                revoked ? Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked") : answer(request));
     }
 
     private Reply answer(Request request) {
@@ -146,15 +166,18 @@ class LongCallsTest implements Backend {
                     0, saves.size(), "", 1);
             case Request.Feed _ when outages.getAndDecrement() > 0 -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "down");
             case Request.Feed feed -> page(feed);
-            default -> new Reply.Located(new ShardRange(0, 1, 1));
+            default -> new Reply.Located(new ShardRange(0, width, width));
         };
     }
 
     private Reply page(Request.Feed feed) {
         feedRequests.incrementAndGet();
+        if (feed.shard() > 0) {
+            return new Reply.FeedPage(List.of(), 0, false);
+        }
         long through = Math.min(events, feed.after() + feed.limit());
         return new Reply.FeedPage(LongStream.rangeClosed(feed.after() + 1, through)
-                .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, Event.binary("e", "", new byte[2000])))
+                .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, event))
                 .toList(), through, through < events);
     }
 
