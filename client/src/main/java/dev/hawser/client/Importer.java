@@ -86,8 +86,8 @@ public final class Importer {
     private long sentBytes;
     private long written;
     private long skipped;
-    /** When the first setback came since anything was last stored, if one has. */
-    private OptionalLong stuckSince = OptionalLong.empty();
+    /** How long it has waited since the first setback, if nothing was stored since. Its caller's own pauses do not count. */
+    private OptionalLong stuckNanos = OptionalLong.empty();
     private @Nullable RefusedException refused;
 
     /** @param patience how long to go on trying while nothing can be stored, as in an outage */
@@ -151,7 +151,7 @@ public final class Importer {
             }
             send();
             while (bufferedBytes >= BUFFER_BYTES && refused == null) {
-                take(answers.take());
+                take(awaitAnswer());
                 send();
             }
         }
@@ -173,11 +173,20 @@ public final class Importer {
     public void finish() throws InterruptedException {
         requireMayBlock.run();
         for (send(); sentBytes > 0; send()) {
-            take(answers.take());
+            take(awaitAnswer());
         }
         if (refused != null) {
             throw refused;
         }
+    }
+
+    private Answer awaitAnswer() throws InterruptedException {
+        long began = System.nanoTime();
+        Answer answer = answers.take();
+        if (stuckNanos.isPresent()) {
+            stuckNanos = OptionalLong.of(stuckNanos.getAsLong() + System.nanoTime() - began);
+        }
+        return answer;
     }
 
     private static long weight(Event event) {
@@ -234,7 +243,7 @@ public final class Importer {
             written += added;
             skipped += answer.events - added;
             lane.mostEvents = Math.min(Limits.APPEND_EVENTS, 2 * lane.mostEvents);
-            stuckSince = OptionalLong.empty();
+            stuckNanos = OptionalLong.empty();
             onProgress.run();
         }
         if (lane.waiting.isEmpty()) {
@@ -250,8 +259,8 @@ public final class Importer {
                 // Each event that is stored already may take a call to the archive.
                 lane.mostEvents = Math.max(1, events / SHRINK);
             }
-            stuckSince = OptionalLong.of(stuckSince.orElse(System.nanoTime()));
-            if (System.nanoTime() - stuckSince.getAsLong() >= patienceNanos) {
+            stuckNanos = OptionalLong.of(stuckNanos.orElse(0));
+            if (stuckNanos.getAsLong() >= patienceNanos) {
                 throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
             }
         } else if (events > 1) {

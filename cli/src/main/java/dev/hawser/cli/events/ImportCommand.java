@@ -52,7 +52,7 @@ public final class ImportCommand extends HawserCommand {
             throw CliException.usage(file + " is a folder; import takes a file");
         }
         try (InputStream in = isPiped() ? terminal().in() : Files.newInputStream(file)) {
-            Lines lines = new Lines(in);
+            Lines lines = new Lines(!isPiped() && Files.isRegularFile(file) ? in : new SlowInput(in));
             EventLines events = new EventLines(lines, ignored, "--ignore", ForkJoinPool.commonPool());
             if (check) {
                 check(events);

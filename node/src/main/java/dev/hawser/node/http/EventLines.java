@@ -43,6 +43,8 @@ public final class EventLines {
     private final ArrayDeque<CompletableFuture<List<Line>>> ahead = new ArrayDeque<>();
     private final ArrayDeque<Line> parsed = new ArrayDeque<>();
     private boolean ended;
+    /** The input has nothing for now, so what has been read is seen to first. */
+    private boolean inLull;
 
     /**
      * @param ignored other fields than an event's, which are otherwise refused
@@ -62,6 +64,9 @@ public final class EventLines {
                 case Good good -> importer.addParsed(good.number, good.tenant, good.stream, good.event);
                 case Bad bad -> importer.stopAt(bad.number, Reply.Failure.of(ErrorCode.BAD_REQUEST, bad.cause));
             }
+            if (inLull && parsed.isEmpty() && ahead.isEmpty()) {
+                importer.finish();
+            }
         }
         importer.finish();
     }
@@ -75,24 +80,33 @@ public final class EventLines {
     /** Null at the end. */
     public @Nullable Line next() throws IOException {
         while (parsed.isEmpty() && !(ended && ahead.isEmpty())) {
-            while (!ended && ahead.size() < BATCHES_AHEAD) {
+            inLull &= !ahead.isEmpty();
+            while (!ended && !inLull && ahead.size() < BATCHES_AHEAD) {
                 List<Raw> batch = nextBatch();
-                ahead.add(CompletableFuture.supplyAsync(() -> batch.stream().map(this::parse).toList(), executor));
+                if (!batch.isEmpty()) {
+                    ahead.add(CompletableFuture.supplyAsync(() -> batch.stream().map(this::parse).toList(), executor));
+                }
             }
-            parsed.addAll(ahead.remove().join());
+            if (!ahead.isEmpty()) {
+                parsed.addAll(ahead.remove().join());
+            }
         }
         return parsed.poll();
     }
 
     private List<Raw> nextBatch() throws IOException {
         List<Raw> batch = new ArrayList<>();
-        for (int bytes = 0; bytes < BATCH_BYTES && !ended;) {
-            byte[] line = lines.next();
-            ended = line == null || line.length > Lines.LONGEST_BYTES;
-            if (line != null) {
-                batch.add(new Raw(lines.number(), line));
-                bytes += line.length + LINE_OVERHEAD_BYTES;
+        try {
+            for (int bytes = 0; bytes < BATCH_BYTES && !ended;) {
+                byte[] line = lines.next();
+                ended = line == null || line.length > Lines.LONGEST_BYTES;
+                if (line != null) {
+                    batch.add(new Raw(lines.number(), line));
+                    bytes += line.length + LINE_OVERHEAD_BYTES;
+                }
             }
+        } catch (Lines.Lull lull) {
+            inLull = true;
         }
         return batch;
     }

@@ -11,6 +11,10 @@ public final class Lines {
     /** The largest event fits, even in base64. */
     static final int LONGEST_BYTES = 2 << 20;
 
+    /** Thrown by input that has nothing for now. The call that it interrupts can be made again. */
+    public static final class Lull extends IOException {
+    }
+
     private final InputStream in;
     private final byte[] buffer;
     private int start;
@@ -61,6 +65,7 @@ public final class Lines {
         if (afterReturn && (start < end || fill()) && buffer[start] == '\n') {
             start++;
         }
+        afterReturn = false;
         int length = 0;
         do {
             while (start + length < end && buffer[start + length] != '\n' && buffer[start + length] != '\r') {

@@ -1,0 +1,78 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+class ImporterTest {
+    private static final Reply.Failure DOWN = Reply.Failure.of(ErrorCode.UNAVAILABLE, "no leader");
+
+    /** How many events each append has had. */
+    private final List<Integer> sent = new ArrayList<>();
+    private long added;
+
+    static Stream<Reply.Failure> slowComparisons() {
+        return Stream.of(Reply.Failure.ofTheArchive("slow"), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("slowComparisons")
+    void appendsShrinkWhileTheyTakeTooLongAndThenGrowAgain(Reply.Failure tooLong) throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1), events -> sent.size() <= 2 ? tooLong : stored(events));
+        add(importer, 1000, 1);
+        importer.finish();
+        assertEquals(List.of(1000, 125, 15, 30, 60, 120, 240, 480, 55), sent);
+    }
+
+    @Test
+    void anOutageShrinksNothingAndEndsItsPatience() throws InterruptedException {
+        Importer importer = importer(Duration.ofMillis(300), events -> DOWN);
+        add(importer, 1000, 1);
+        assertThrows(OutcomeUnknownException.class, importer::finish);
+        assertEquals(List.of(1000), sent.stream().distinct().toList());
+    }
+
+    @Test
+    void aPauseOfItsCallerSpendsNoPatience() throws InterruptedException {
+        Duration patience = Duration.ofSeconds(2);
+        Importer importer = importer(patience, events -> sent.size() <= 2 ? DOWN : stored(events));
+        while (sent.size() < 2) {
+            add(importer, 1, sent.isEmpty() ? 1 << 19 : 1);
+            Thread.sleep(sent.isEmpty() ? 0 : 20);
+        }
+        Thread.sleep(patience.toMillis());
+        importer.finish();
+        assertEquals(added, importer.written());
+    }
+
+    private Importer importer(Duration patience, IntFunction<Reply> answer) {
+        return new Importer((request, onReply) -> {
+            sent.add(((Request.Append) request).events().size());
+            onReply.accept(answer.apply(sent.get(sent.size() - 1)));
+        }, "key", patience);
+    }
+
+    private static Reply stored(int events) {
+        return new Reply.Appended(1, "", events);
+    }
+
+    private void add(Importer importer, int events, int bytes) throws InterruptedException {
+        for (int i = 0; i < events; i++) {
+            importer.add(++added, "t", "s", Event.binary("e" + added, "", new byte[bytes]));
+        }
+    }
+}
