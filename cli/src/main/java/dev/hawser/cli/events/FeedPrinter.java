@@ -66,9 +66,16 @@ final class FeedPrinter {
 
     private void printPages(@Nullable String cursor) {
         FeedBatch page = feeds.page(scope, cursor, pageSize());
+        FeedEnd existing = null;
+        boolean more;
         while (true) {
             left -= page.events().size();
-            CompletableFuture<FeedBatch> ahead = page.more() && left > 0
+            String last = existing == null ? null : existing.ifKnown();
+            more = page.more() && (last == null || feeds.isBehind(scope, page.cursor(), last));
+            if (existing == null && more && left > 0) {
+                existing = new FeedEnd(feeds, scope);
+            }
+            CompletableFuture<FeedBatch> ahead = more && left > 0
                     ? feeds.pageAsync(scope, page.cursor(), pageSize())
                     : null;
             List<StoredEvent> events = page.events();
@@ -84,7 +91,7 @@ final class FeedPrinter {
         if (position != null) {
             position.finish();
         }
-        printer.end("\"cursor\":\"" + page.cursor() + "\",\"more\":" + page.more());
+        printer.end("\"cursor\":\"" + page.cursor() + "\",\"more\":" + more);
     }
 
     /** As JSON, each event is a line that carries the cursor after it. Versions below {@code from} are left out. */

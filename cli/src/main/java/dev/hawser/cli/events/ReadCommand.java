@@ -19,8 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -185,16 +183,15 @@ public final class ReadCommand extends HawserCommand {
 
     /** Without {@code --follow} it ends when the group has saved what was there, be it by taking over. */
     private void work(Feeds feeds, Group shared, EventPrinter printer) throws IOException {
-        // Shards that answer are read meanwhile, and also if the end cannot be found.
-        CompletableFuture<String> end = follow ? null : feeds.endAsync(shared.scope());
+        FeedEnd end = follow ? null : new FeedEnd(feeds, shared.scope());
         Worker worker = feeds.join(shared);
         new FeedPrinter(terminal(), feeds, shared.scope(), printer, limit, new WorkerBookmark(worker))
                 .work(worker, Duration.ofMillis(follow ? 1000 : 50), idle -> {
-                    if (end == null || (!idle && end.state() != Future.State.SUCCESS) || !worker.save()) {
+                    if (end == null || (!idle && end.ifKnown() == null) || !worker.save()) {
                         return false;
                     }
                     return !feeds.isShortOf(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor(),
-                            end.isCompletedExceptionally() ? feeds.end(shared.scope()) : end.join());
+                            end.await());
                 });
     }
 

@@ -5,11 +5,13 @@ import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
 import dev.hawser.files.OwnerOnly;
+import dev.hawser.files.Syncs;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.ProofException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -54,9 +56,7 @@ public final class ExportCommand extends HawserCommand {
         if (problem != null) {
             throw CliException.usage(problem);
         }
-        if (Files.exists(out)) {
-            throw CliException.failed(out + " already exists; choose another --out, or delete it");
-        }
+        requireNoOut();
         Path partial = Path.of(out + ".partial");
         ExportChecker checker;
         try (HawserClient client = connect(Duration.ofSeconds(10))) {
@@ -66,23 +66,33 @@ public final class ExportCommand extends HawserCommand {
                 if (file.tryLock() == null) {
                     throw CliException.failed("another export is writing " + partial);
                 }
+                // Another export may have finished meanwhile, even with the very file that is open here.
+                requireNoOut();
                 OwnerOnly.tighten(partial);
                 checker = write(new Exporter(client, tenant), TrustRoots.ofProfile(profilePath()), file,
                         partial);
                 file.force(true);
+                requireNoOut();
+                Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
             }
         }
-        Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+        Syncs.syncParents(out);
         long bytes = Files.size(out);
         print(new Result(out.toString(), tenant, checker.events(), bytes, Verdict.through(checker.head()),
                 checker.head().challenge()),
                 "Wrote " + checker.events() + " events to " + out + " (" + bytes + " bytes).");
     }
 
+    private void requireNoOut() {
+        if (Files.exists(out)) {
+            throw CliException.failed(out + " already exists; choose another --out, or delete it");
+        }
+    }
+
     private ExportChecker write(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
             throws IOException, InterruptedException {
         OutputStream sink = Channels.newOutputStream(file);
-        ExportChecker checker = file.size() == 0 ? null : resume(root, file, partial);
+        ExportChecker checker = file.size() == 0 ? null : resume(exporter, root, file, partial);
         if (checker == null) {
             checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
             file.truncate(0);
@@ -115,7 +125,8 @@ public final class ExportCommand extends HawserCommand {
     }
 
     /** Returns null if what the file has begun no longer holds, or would not answer this command's challenge. */
-    private @Nullable ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {
+    private @Nullable ExportChecker resume(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
+            throws IOException, InterruptedException {
         if (!ExportFile.startsAt(new BufferedInputStream(Channels.newInputStream(file)))) {
             throw CliException.failed(partial + " is not an export; move it away, or choose another --out");
         }
@@ -129,6 +140,10 @@ public final class ExportCommand extends HawserCommand {
             if (answered == null || (challenge != null && !challenge.equals(answered))) {
                 terminal().note("hawser: " + partial + " was not begun for this challenge, so the export starts again");
                 return null;
+            }
+            for (Checkpoint checkpoint : begun.checker().head().checkpoints()) {
+                ProofException.require(exporter.isInLog(checkpoint.body(), answered),
+                        "shard " + checkpoint.body().shard() + " no longer has the entries that it began with");
             }
             terminal().note("hawser: resuming " + partial + ", up to the position at which it began");
             while (begun.checkPage(_ -> {})) {

@@ -2,6 +2,7 @@ package dev.hawser.cli.proofs;
 
 import dev.hawser.admin.Answers;
 import dev.hawser.admin.ProofCalls;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
@@ -104,6 +105,17 @@ public final class Exporter {
 
     private CompletableFuture<Answers<End>> ends(int shard, String challenge) {
         return ProofCalls.fromAll(routes.shards().get(shard), node -> calls.end(node, shard, challenge));
+    }
+
+    /** False if the shard has lost the entry, as in a put-back. A replica that has proved its end is not merely behind. */
+    boolean isInLog(CheckpointBody body, String challenge) throws InterruptedException {
+        long index = body.position().index();
+        return index == 0 || atAnyReplica(body.shard(), node -> calls.end(node, body.shard(), challenge)
+                .thenCompose(_ -> calls.page(node, body, index, index).thenApply(_ -> true).exceptionallyCompose(
+                        failure -> failure.getCause() instanceof HawserException refused
+                                && refused.code() == ErrorCode.BEHIND
+                                        ? CompletableFuture.completedFuture(false)
+                                        : CompletableFuture.failedFuture(failure))));
     }
 
     /** The page that starts at an index of the first unfinished shard. Ask in order. */

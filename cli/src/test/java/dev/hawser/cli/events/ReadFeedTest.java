@@ -1,5 +1,6 @@
 package dev.hawser.cli.events;
 
+import static dev.hawser.cli.events.CommandedCluster.meanwhile;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,10 +12,9 @@ import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
-import dev.hawser.cli.Main;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
-import dev.hawser.cli.cluster.ScratchCluster;
+import dev.hawser.cli.events.CommandedCluster.Ran;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
@@ -27,14 +27,13 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -46,20 +45,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code read} as a feed, against node processes. */
 @Timeout(180)
 class ReadFeedTest {
-    private static ScratchCluster scratch;
+    private static CommandedCluster cluster;
     private static HawserClient client;
 
     @BeforeAll
     static void start() throws Exception {
-        scratch = new ScratchCluster("feed", ClusterSpec.of(3, 8, Ports.freeBase(3)));
-        scratch.cluster().up(_ -> {});
-        client = scratch.cluster().connect().withTimeout(Duration.ofSeconds(60));
+        cluster = new CommandedCluster(ClusterSpec.of(3, 8, Ports.freeBase(3)));
+        client = cluster.client;
     }
 
     @AfterAll
     static void stop() {
-        client.close();
-        scratch.close();
+        cluster.close();
     }
 
     @Test
@@ -146,28 +143,19 @@ class ReadFeedTest {
 
         Path reader = dir.resolve("reader.profile");
         hawser(0, "credential", "create", "slips", "--read", "--out", reader.toString());
-        assertTrue(as(reader, 1, "read", "slips", "--position", "p").contains("may only read"));
-        assertTrue(as(reader, 1, "status").contains("admin.profile"));
+        assertTrue(cluster.as(reader, 1, "read", "slips", "--position", "p").contains("may only read"));
+        assertTrue(cluster.as(reader, 1, "status").contains("admin.profile"));
 
-        String https = scratch.cluster().node(1).http().substring("https://".length());
+        String https = cluster.nodes.node(1).http().substring("https://".length());
         Files.writeString(reader, Files.readString(reader).replaceFirst("(?m)^seeds = .*", "seeds = " + https));
-        assertTrue(as(reader, 1, "read", "slips", "--timeout", "5").contains("not a Hawser client port"));
+        assertTrue(cluster.as(reader, 1, "read", "slips", "--timeout", "5").contains("not a Hawser client port"));
     }
 
     @Test
     void aPositionIsNotSavedPastWhatCouldBePrinted() {
         hawser(0, "tenant", "create", "piped");
         client.append("piped", "s", List.of(event(1)));
-        OutputStream closed = new OutputStream() {
-            @Override
-            public void write(int next) throws IOException {
-                throw new IOException("Broken pipe");
-            }
-        };
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        assertEquals(1, Main.run(InputStream.nullInputStream(), closed, err, "read", "piped", "--position", "p",
-                "--profile", scratch.cluster().adminProfile().toString()));
-        assertEquals(0, err.size());
+        assertEquals(new Ran(1, ""), cluster.into(failing("Broken pipe"), "read piped --position p"));
         assertEquals(1, hawser(0, "read", "piped", "--position", "p").lines().count());
     }
 
@@ -186,7 +174,7 @@ class ReadFeedTest {
 
     private static String pipedInto(String... reader) throws IOException, InterruptedException {
         List<Process> pipeline = ProcessBuilder.startPipeline(List.of(
-                process("read", "headed", "--raw", "--position", "p", "--timeout", "60")
+                cluster.process("read", "headed", "--raw", "--position", "p", "--timeout", "60")
                         .redirectError(ProcessBuilder.Redirect.DISCARD),
                 new ProcessBuilder(reader)));
         byte[] printed = pipeline.getLast().getInputStream().readAllBytes();
@@ -194,19 +182,10 @@ class ReadFeedTest {
         return new String(printed, StandardCharsets.UTF_8);
     }
 
-    private static ProcessBuilder process(String... args) {
-        return new ProcessBuilder(Stream.of(
-                Stream.of(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-                        System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED",
-                        Main.class.getName()),
-                Stream.of(args), Stream.of("--profile", scratch.cluster().adminProfile().toString()))
-                .flatMap(part -> part).toList());
-    }
-
     @Test
     void aCleanStopSavesWhatWasDelivered() throws Exception {
         hawser(0, "tenant", "create", "stopped");
-        Process reader = process("read", "stopped", "--raw", "--follow", "--position", "p").start();
+        Process reader = cluster.process("read", "stopped", "--raw", "--follow", "--position", "p").start();
         try {
             for (int data = 1; data <= 3; data++) {
                 client.append("stopped", "s", List.of(event(data)));
@@ -228,25 +207,21 @@ class ReadFeedTest {
         ByteArrayOutputStream out = new ByteArrayOutputStream() {
             @Override
             public void flush() throws IOException {
-                if (size() == 1 && scratch.cluster().isRunning(3)) {
+                if (size() == 1 && cluster.nodes.isRunning(3)) {
                     try {
-                        scratch.cluster().stop(List.of(2, 3));
+                        cluster.nodes.stop(List.of(2, 3));
                     } catch (InterruptedException e) {
                         throw new IOException(e);
                     }
                 }
             }
         };
-        CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
-                () -> Main.run(InputStream.nullInputStream(), out, err, "read", "outage", "--raw", "--follow",
-                        "--limit",
-                        "2", "--position", "p", "--timeout", "5", "--profile",
-                        scratch.cluster().adminProfile().toString()),
-                task -> new Thread(task).start());
+        CompletableFuture<Integer> exitCode = meanwhile(() -> cluster.run(InputStream.nullInputStream(), out, err,
+                "read outage --raw --follow --limit 2 --position p --timeout 5"));
         while (err.size() == 0) {
             Thread.sleep(20);
         }
-        scratch.cluster().up(_ -> {});
+        cluster.nodes.up(_ -> {});
         client.append("outage", "s", List.of(event(2)));
         assertEquals(0, exitCode.join(), err.toString(StandardCharsets.UTF_8));
         assertEquals("12", out.toString(StandardCharsets.UTF_8));
@@ -257,16 +232,10 @@ class ReadFeedTest {
     void aReaderThatWakesAfterAnotherHasGoneOnLeavesThePosition() {
         hawser(0, "tenant", "create", "paused");
         client.append("paused", "s", List.of(event(1), event(2), event(3)));
-        OutputStream overtaken = new OutputStream() {
-            @Override
-            public void write(int next) {
-                assertEquals("123", hawser(0, "read", "paused", "--raw", "--position", "p"));
-            }
-        };
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        assertEquals(1, Main.run(InputStream.nullInputStream(), overtaken, err, "read", "paused", "--raw", "--limit",
-                "1", "--position", "p", "--profile", scratch.cluster().adminProfile().toString()));
-        assertTrue(err.toString(StandardCharsets.UTF_8).contains("another reader"));
+        Ran overtaken = cluster.into(
+                atEachByte(() -> assertEquals("123", hawser(0, "read", "paused", "--raw", "--position", "p"))),
+                "read paused --raw --limit 1 --position p");
+        assertTrue(overtaken.exit() == 1 && overtaken.err().contains("another reader"), overtaken::toString);
         assertEquals("", hawser(0, "read", "paused", "--position", "p"));
     }
 
@@ -275,33 +244,35 @@ class ReadFeedTest {
         hawser(0, "tenant", "create", "busy");
         client.append("busy", "s", List.of(event(1)));
         // Each batch that is printed brings another event, so no batch is empty.
-        OutputStream echo = new OutputStream() {
-            @Override
-            public void write(int next) {
-                client.append("busy", "s", List.of(event(2)));
-            }
-        };
-        assertEquals(0, Main.run(InputStream.nullInputStream(), echo, OutputStream.nullOutputStream(), "read", "busy",
-                "--raw", "--group", "g", "--profile", scratch.cluster().adminProfile().toString()));
+        assertEquals(0, cluster.into(atEachByte(() -> client.append("busy", "s", List.of(event(2)))),
+                "read busy --raw --group g").exit());
         assertFalse(hawser(0, "read", "busy", "--raw", "--position", "g").contains("1"));
     }
 
     @Test
-    void aCommandThatHasWrittenAndCannotPrintDoesNotSayThatItFailed() {
-        OutputStream full = new OutputStream() {
-            @Override
-            public void write(int next) throws IOException {
-                throw new IOException("No space left on device");
+    void aReadEndsThoughEventsComeFasterThanItPrints() {
+        hawser(0, "tenant", "create", "flooded");
+        Runnable page = () -> client.append("flooded", "s", Stream.generate(() -> event(1)).limit(1000).toList());
+        IntStream.range(0, 8).forEach(_ -> page.run());
+        AtomicInteger printed = new AtomicInteger();
+        // Each page that is printed brings two more, up to a bound that only a read with no end reaches.
+        assertEquals(new Ran(0, ""), cluster.into(atEachByte(() -> {
+            if (printed.getAndIncrement() % 500 == 0 && printed.get() < 200_000) {
+                page.run();
             }
-        };
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        ToIntFunction<String> exitCode = words -> Main.run(InputStream.nullInputStream(), full, err,
-                (words + " --profile " + scratch.cluster().adminProfile()).split(" "));
-        assertEquals(3, exitCode.applyAsInt("tenant create unprinted"));
-        assertEquals(3, exitCode.applyAsInt("append unprinted s --format binary"));
-        assertEquals(1, exitCode.applyAsInt("read unprinted s"));
+        }), "read flooded --raw"));
+        assertTrue(printed.get() >= 8000 && printed.get() < 200_000, printed::toString);
+    }
+
+    @Test
+    void aCommandThatHasWrittenAndCannotPrintDoesNotSayThatItFailed() {
+        OutputStream full = failing("No space left on device");
+        assertEquals(3, cluster.into(full, "tenant create unprinted").exit());
+        Ran append = cluster.into(full, "append unprinted s --format binary");
+        assertEquals(3, append.exit());
+        assertEquals(1, cluster.into(full, "read unprinted s").exit());
         String id = client.read("unprinted", "s", ReadOptions.forward()).events().getFirst().event().id();
-        assertTrue(err.toString(StandardCharsets.UTF_8).contains("--id " + id));
+        assertTrue(append.err().contains("--id " + id));
     }
 
     @Test
@@ -337,19 +308,18 @@ class ReadFeedTest {
     @Test
     void followingHasNoGapOrRepeatWhileEachNodeIsKilled() throws Exception {
         hawser(0, "tenant", "create", "wide", "--shards", "8");
-        CompletableFuture<String> followed = CompletableFuture.supplyAsync(
-                () -> hawser(0, "read", "wide", "--follow", "--json", "--limit", "600"),
-                task -> new Thread(task).start());
+        CompletableFuture<String> followed = meanwhile(
+                () -> hawser(0, "read", "wide", "--follow", "--json", "--limit", "600"));
         for (int node = 1; node <= 3; node++) {
             List<CompletableFuture<Reply.Appended>> appends = new ArrayList<>();
             for (int i = 0; i < 200; i++) {
                 appends.add(client.appendAsync("wide", "s" + i % 20, List.of(event(i))));
                 if (i == 100) {
-                    scratch.cluster().kill(node);
+                    cluster.nodes.kill(node);
                 }
             }
             appends.forEach(CompletableFuture::join);
-            scratch.cluster().up(_ -> {});
+            cluster.nodes.up(_ -> {});
         }
         Map<String, Integer> versions = new HashMap<>();
         for (String line : followed.join().lines().toList()) {
@@ -363,18 +333,25 @@ class ReadFeedTest {
         return Events.json("", String.valueOf(data));
     }
 
-    /** Returns standard output if the command succeeds, and standard error if not. */
-    private static String hawser(int exitCode, String... args) {
-        return as(scratch.cluster().adminProfile(), exitCode, args);
+    private static OutputStream failing(String why) {
+        return new OutputStream() {
+            @Override
+            public void write(int next) throws IOException {
+                throw new IOException(why);
+            }
+        };
     }
 
-    private static String as(Path profile, int exitCode, String... args) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        int code = Main.run(InputStream.nullInputStream(), out, err,
-                Stream.concat(Stream.of(args), Stream.of("--profile", profile.toString()))
-                        .toArray(String[]::new));
-        assertEquals(exitCode, code, err.toString(StandardCharsets.UTF_8));
-        return (code == 0 ? out : err).toString(StandardCharsets.UTF_8);
+    private static OutputStream atEachByte(Runnable action) {
+        return new OutputStream() {
+            @Override
+            public void write(int next) {
+                action.run();
+            }
+        };
+    }
+
+    private static String hawser(int exitCode, String... args) {
+        return cluster.hawser(exitCode, args);
     }
 }
