@@ -12,6 +12,6 @@
 - If an event loop dies, the process ends with 1, and its unit starts it again.
 - A store that runs out of files all the same is opened again, like one with a damaged index.
 
-**Tests.** `HardenedHostIT.moreConnectionsThanTheNodeMayOpenFilesLeaveItServing`, whose steps fail on `b6150dae`; `NodeThreadsTest`; `DiskTroubleTest.aLackOfOpenFilesIsNoFailureOfTheDisk`.
+**Tests.** `HardenedHostIT.moreConnectionsThanTheNodeMayOpenFilesLeaveItServing`, whose steps fail on `b6150dae`; `NodeThreadsTest`; `NodeRunCommandTest`; `SocketsTest`; `DiskTroubleTest.aLackOfOpenFilesIsNoFailureOfTheDisk`.
 
 **Cost.** Under a limit of 4,096 a node takes 1,024 connections with keys. The unit's 65,536 changes nothing.

@@ -43,6 +43,10 @@ class ForwarderTest {
         assertEquals(SERVED, forwarder(unknown, SERVED).sendStrictly(APPEND).join());
         assertEquals(duplicate, forwarder(failure(ErrorCode.MISROUTED), duplicate).sendStrictly(APPEND).join());
         assertEquals(duplicate, send(APPEND, unknown, duplicate));
+        // Only the strict sender knows of the attempts that it has made itself.
+        assertEquals(unknown, new Forwarder((_, reply) -> reply.accept(failure(ErrorCode.MISROUTED)),
+                (_, reply) -> reply.accept(duplicate), (_, reply) -> reply.accept(unknown)).sendStrictly(APPEND)
+                .join());
     }
 
     private static Reply send(Request request, Reply here, Reply there) {
