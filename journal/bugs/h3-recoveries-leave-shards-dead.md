@@ -21,3 +21,13 @@
 - **Cost.** The second fix is a new rule for a term's first entry, so it waits for level 3. A member of an earlier release refuses entries that were sealed again, until it is upgraded.
   A refill holds up that node's loop while it reads and seals the whole directory, and ends its vouch. If the members publish an entry before a node with a later copy
   starts, that node has another history, raises the alarm, and must be emptied. Nothing here is on the path of appends or reads.
+
+## The late starter cannot be fixed
+
+| Way | Why not |
+|---|---|
+| The members wait for every peer | Tried. They see the same after a plain power cut with one other node dead, and the directory then never came back. |
+| The late node gives up its copy | It may have the only record of a revocation, and of generations whose logs hold acknowledged events. |
+| The others give up theirs | They have confirmed orders since. |
+
+`LateStarterTest` has both plays, and the second is expected to fail.

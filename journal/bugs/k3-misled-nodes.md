@@ -13,8 +13,11 @@
 
 ## A false directory is not replaced: open
 
-The node stops serving, an alarm names it, and emptying its data folder mends it. No code was tried. A repair would have to take back stored deltas, the base and the pin on the word of heartbeats, which the same
-retired keys can send to an honest node. `PinnedDirectoryTest.aNodeWithAFalseCopyStopsServingAndAnEmptyDiskMendsIt` shows it, as a known bug. Until it hears, such a node can be misled, which is
+The node stops serving, an alarm names it, and emptying its data folder mends it. No code was tried, since no rule at that node is safe. Retired keys can forge reports of absence and finished moves, and replay
+orders. The result has the same form as a true history that [a put-back lost](h3-recoveries-leave-shards-dead.md#the-late-starter-cannot-be-fixed), once the others have rotated their keys. There the node has the only
+record of those orders, and perhaps of events under those generations. Only an operator knows which it is. A repair for forgeries that change nothing would be safe, and any thief would avoid it.
+
+`PinnedDirectoryTest.aNodeWithAFalseCopyStopsServingAndAnEmptyDiskMendsIt` shows it, as a known bug. Until it hears, such a node can be misled, which is
 why the retirement stays incomplete and names it.
 
 ## Voters of 48d06e0 can elect a forged tail: cannot be fixed
