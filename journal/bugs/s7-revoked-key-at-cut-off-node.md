@@ -4,10 +4,13 @@
 - **How it showed.** `credential revoke` exited with 0, and said that the silent node could no longer honour the key. That node went on giving it the status and the cluster's map.
 - **Cause.** Those calls are served however old the node's directory is, on purpose. The command counted on the 30 s after which tenants' data is refused.
   By reading, the directory's base, with every tenant's name, was served in the same way.
-- **Why the node cannot refuse.** It sees the same whether it is cut off from a revocation or the rest of the cluster is down. `status`, `node vouch` and `node address` must work in the
-  second case. Asking for the authority's signature then would blind monitors in every outage, and the node would not hear of that authority's retirement either.
-- **Fix.** For an admin's, monitor's or provisioner's key the command succeeds only once every member has the order. Otherwise it names the others and exits with 1. The base needs a current directory.
-- **Test.** `RetirementTest.aCredentialsRevocationNamesEveryNodeThatMayHonourIt`.
-- **Cost.** With a node down, such a revocation exits with 1, though it holds everywhere else. So does a second revocation of a key for all tenants, whose kind the directory has
-  forgotten by then. Each revocation first lists the credentials, to learn the kind.
-- **What stays.** A node that was removed, or cut off by `keys recover`, before it heard still shows its own old status to the key. `keys recover` says so, and exits with 0.
+- **First fix, since replaced.** For an operator's key the command exited with 1 until every node had heard. That told the truth, and broke the promise that a silent minority costs only 30 s.
+  It stays below level 3, where a silent node may be of an earlier release.
+- **Fix.** A node that has not been level with a majority in the last 30 s refuses every call with a key. A majority that takes no writes is enough. The exception is the authority's holder, who owns
+  the cluster in any case: the command makes itself a certificate that says so, for that run only. So `status`, `node vouch`, `node address` and `keys enrol` work in any outage. The base needs a current directory.
+- **Not chosen.** A warrant for each call: a round trip more, and every call site. A cut-down status for any key: it is no use without the replicas' states, and those are what a revocation must end.
+- **Tests.** `OutOfTouchTest`, and `RetirementTest.aCredentialsRevocationNamesEveryNodeThatMayHonourIt`, which now expects exit 0 for a monitor's key.
+- **Cost.** Without the authority, such a node shows as down, with the reason. If no node has a majority, `status` exits with 1 and says so, and the status page fails; `/metrics` and `/readyz` still answer.
+  No fix keeps both: the node sees the same whether the others are down or have revoked the key, and a revoked key's holder has all that a monitor had before the cut. The test marks that as expected to fail.
+  The command of an earlier release makes no such certificate. Every operator's command now opens the authority file, if it is there.
+- **What stays.** A node that `keys recover` cut off before it heard still shows its status to the stolen authority.

@@ -313,6 +313,11 @@ public final class Engine {
         return requestHandler.isCurrent();
     }
 
+    /** Whether it has lately been level with a majority, even one that cannot serve. Otherwise any key may be revoked. */
+    public boolean mayHonourKeys() {
+        return requestHandler.mayHonourKeys();
+    }
+
     /** Whether it is current on the word of a shard's majority. A node with no shards only passes requests on. */
     public boolean mayShowTenants() {
         return requestHandler.mayShowTenants();

@@ -61,6 +61,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -123,7 +124,7 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(parts.loop()::stop);
             onClose(wiring.links);
             archive = new ArchiveWatch(wiring.engine, config.data(), alarms::log);
-            operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);
+            operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
                 wiring.links.hint(call.body());
@@ -194,7 +195,17 @@ public final class Node implements NodeContext, AutoCloseable {
     }
 
     private ClientPort.Handler handlerFor(Sockets.Secured secured) {
-        PassFilter filter = new PassFilter(engine().directory(), secured.local(), this::dispatch);
+        PassFilter.Inside inside = dispatcher(() -> parts.trust().showsAuthority(secured.chain()));
+        long shown = Objects.requireNonNull(secured.local()).rank();
+        PassFilter filter = new PassFilter(engine().directory(), secured.local(), (request, reservation, reply) -> {
+            // Its thief may have collected passes. A node that has no other key must still be reached, to enrol it.
+            if (shown < keys().rank() && engine().directory().isRetired(config().node(), shown)) {
+                reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                        "this connection was opened under a key that is retired; connect again"));
+            } else {
+                inside.handle(request, reservation, reply);
+            }
+        });
         Identity caller = secured.remote();
         return caller.role() == Identity.Role.NODE ? operations.servingNode(caller.node(), filter) : filter;
     }
@@ -208,7 +219,7 @@ public final class Node implements NodeContext, AutoCloseable {
 
     @Override
     public void handle(Request request, Consumer<Reply> reply) {
-        new PassFilter(engine().directory(), null, this::dispatch).handle(request, pools(), reply);
+        new PassFilter(engine().directory(), null, dispatcher(() -> false)).handle(request, pools(), reply);
     }
 
     @Override
@@ -227,15 +238,17 @@ public final class Node implements NodeContext, AutoCloseable {
         }).handle(request, pools(), reply);
     }
 
-    private void dispatch(Request request, Reservation reservation, Consumer<Reply> reply) {
-        switch (request) {
-            case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
-            case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
-            case Request.Call call -> operations.handle(call, reservation, reply);
-            case Request.AskTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
-            case Request.OpenTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
-            default -> wiring.engine.handle(request, reservation, reply);
-        }
+    private PassFilter.Inside dispatcher(BooleanSupplier holdsAuthority) {
+        return (request, reservation, reply) -> {
+            switch (request) {
+                case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
+                case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
+                case Request.Call call -> operations.handle(call, holdsAuthority, reservation, reply);
+                case Request.AskTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
+                case Request.OpenTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
+                default -> wiring.engine.handle(request, reservation, reply);
+            }
+        };
     }
 
     private Reply wayTo(int node) {

@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Ends the client connections that were opened under an earlier key of this node. Such a connection takes the passes for
- * that key, which its thief may have collected.
+ * Ends the client connections that were opened under an earlier key of this node. Such a connection takes no
+ * request once that key is retired.
  *
  * <p>Clients drop theirs when they hear of the retirement, and would all shake hands again at once. So the node asks them to
  * move first, as quickly as its core allows, and only then has the key retired: journal/rotation-under-load.md.

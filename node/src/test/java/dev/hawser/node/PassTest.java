@@ -127,7 +127,7 @@ class PassTest implements NodeConnection.Listener {
     @Test
     void aRetiredKeysPassesEndWithIt() throws InterruptedException {
         NodeConnection held = open(3);
-        // A connection that has given an order is not moved to the new key, and so lasts longest.
+        // A connection that has given an order is not closed for the move to the new key, and so lasts longest.
         assertInstanceOf(Reply.Result.class, ask(held, new Request.Call(seen, "echo", new byte[0])));
 
         PublicKeys next = PublicKeys.decode(cluster.admin().call(3, "next-keys", new byte[0]));
@@ -135,6 +135,11 @@ class PassTest implements NodeConnection.Listener {
                 cluster.authority().issue(cluster.founded().genesis().cluster(), 3, 2, next, List.of())));
         until("the old key retires", () -> cluster.node(1).engine().directory().keyFloor(3) == KeyRank.of(0, 2));
         assertRefused(ask(open(3), read(seen)));
+        until("node 3 has heard", () -> cluster.node(3).engine().directory().keyFloor(3) == KeyRank.of(0, 2));
+        held.send(1, read(seen));
+        until("it is answered or closed", () -> !replies.isEmpty() || !held.isOpen());
+        replies.forEach(
+                reply -> assertEquals(ErrorCode.UNAVAILABLE, assertInstanceOf(Reply.Failure.class, reply).code()));
         // The client may still be connected under the old key, and has to find that out.
         assertTrue(cluster.admin().receipt("acme", "s", 1).contains("acme"));
 

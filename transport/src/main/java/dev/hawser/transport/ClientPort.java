@@ -123,13 +123,13 @@ public final class ClientPort {
 
     /**
      * Asks a few of those connections' clients to connect again, so that about {@code calls} calls ask all. It closes those
-     * that were asked and have stayed, and returns whether any was open. It spares those that have given orders, which a
-     * client cannot repeat.
+     * that were asked and have stayed, and returns whether any was still to be waited for. It leaves open those that have given
+     * orders, which a client cannot repeat.
      */
     public synchronized boolean moveSomeBelow(long rank, int calls) {
-        List<Session> old = sessions.stream().filter(session -> session.shownRank < rank && !session.gaveOrders)
-                .toList();
         long now = System.nanoTime();
+        List<Session> old = sessions.stream().filter(session -> session.shownRank < rank
+                && !(session.gaveOrders && session.leaveBy != null && now - session.leaveBy >= 0)).toList();
         int toAsk = sessions.size() / calls + 1;
         for (Session session : old) {
             if (session.leaveBy == null && toAsk-- > 0) {

@@ -35,6 +35,8 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
         List<X509Certificate> crossChain) {
     /** The longest that common HTTPS clients accept from a private authority. */
     public static final Duration NODE_CERTIFICATE_LIFE = Duration.ofDays(820);
+    /** The key epoch in the certificate of {@link #asHolder}. A profile's has 0. */
+    public static final int HOLDER = 1;
 
     public static Authority create() {
         return of(0, SigningKey.generate(SecretKeys.RANDOM));
@@ -86,8 +88,24 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
 
     /** A new certificate for profiles. It opens the client port and nothing else. */
     public TlsKey issueClient(Hash cluster) {
+        return issueClient(cluster, 0);
+    }
+
+    /**
+     * The profile with a certificate which shows that its user holds the authority, so that a node honours its key while
+     * it cannot hear of revocations. Never save it. It is unchanged if the profile trusts none of these authorities.
+     */
+    public static Profile asHolder(Profile profile, List<Authority> held) {
+        return held.reversed().stream().filter(each -> profile.roots().contains(each.ca)).findFirst()
+                .map(own -> new Profile(profile.cluster(), profile.seeds(), profile.roots(),
+                        own.issueClient(Hash.parse(profile.cluster()), HOLDER), profile.key(), List.of(),
+                        profile.retirements()))
+                .orElse(profile);
+    }
+
+    private TlsKey issueClient(Hash cluster, int keyEpoch) {
         KeyPair pair = SecretKeys.tlsPair();
-        Identity identity = new Identity(cluster.toString(), Identity.Role.CLIENT, 0, KeyRank.of(epoch, 0));
+        Identity identity = new Identity(cluster.toString(), Identity.Role.CLIENT, 0, KeyRank.of(epoch, keyEpoch));
         return new TlsKey(pair.getPrivate(),
                 chain(Certificates.leaf(this, identity, pair.getPublic(), List.of(), ca.getNotAfter().toInstant())));
     }

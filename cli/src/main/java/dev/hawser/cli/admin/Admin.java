@@ -25,6 +25,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.transport.TlsKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -49,6 +50,7 @@ public final class Admin implements AutoCloseable {
 
     private final Profile profile;
     private final AuthoritySecrets secrets;
+    private final TlsKey certificate;
     private final HawserClient client;
     private final AdminClient calls;
     private final Evidence evidence;
@@ -56,7 +58,9 @@ public final class Admin implements AutoCloseable {
     private Admin(Path file, List<Detour> detours) throws IOException {
         profile = Profile.load(file);
         secrets = new AuthoritySecrets(file);
-        client = HawserClient.connect(profile.withSeeds(ProfileFile.seedsAfter(profile.seeds(), detours)),
+        Profile session = secrets.forSession(profile);
+        certificate = session.certificate();
+        client = HawserClient.connect(session.withSeeds(ProfileFile.seedsAfter(profile.seeds(), detours)),
                 ClientOptions.defaults().withDetours(detours)
                         .withNearNode(detours.isEmpty() ? 0 : detours.getFirst().node()));
         calls = new AdminClient(client);
@@ -243,6 +247,11 @@ public final class Admin implements AutoCloseable {
 
     Profile profile() {
         return profile;
+    }
+
+    /** The one that this session shows, which must not go into a profile. */
+    TlsKey certificate() {
+        return certificate;
     }
 
     /** A client under the profile's own credential. */

@@ -4,9 +4,11 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
+import dev.hawser.client.files.SettingsFile;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,8 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * The authority's secrets that go with an admin profile. They are in an {@link AuthorityFile}, which is opened only to
- * sign something, or else in a profile of release 0.1.0 itself.
+ * The authority's secrets that go with an admin profile. They are in an {@link AuthorityFile}, or else in a profile of release 0.1.0 itself.
  */
 public record AuthoritySecrets(Path profile) {
     private static final String VARIABLE = "HAWSER_AUTHORITY";
@@ -26,6 +27,15 @@ public record AuthoritySecrets(Path profile) {
             return read(Profile.load(profile));
         } catch (IOException e) {
             throw CliException.failed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** See {@link Authority#asHolder}. A command that signs nothing also runs without the secrets. */
+    Profile forSession(Profile loaded) {
+        try {
+            return Authority.asHolder(loaded, read(loaded));
+        } catch (IOException | CliException notAtHand) {
+            return loaded;
         }
     }
 
@@ -64,14 +74,24 @@ public record AuthoritySecrets(Path profile) {
     void keepForBackups(Predicate<Authority> leaving) throws IOException {
         Profile loaded = Profile.load(profile);
         for (Authority each : read(loaded).stream().filter(leaving).toList()) {
-            Path kept = location().toRealPath().resolveSibling("authority-" + each.epoch() + "-"
-                    + each.signingKey().publicKey().bits().toString().substring(0, 8) + ".retired");
+            String name = "authority-" + each.epoch() + "-"
+                    + each.signingKey().publicKey().bits().toString().substring(0, 8);
+            Path kept = location().toRealPath().resolveSibling(name + ".retired");
+            for (int copy = 2; Files.exists(kept) && !keeps(kept, each); copy++) {
+                kept = kept.resolveSibling(name + "-" + copy + ".retired");
+            }
             if (Files.notExists(kept)) {
                 new Profile(loaded.cluster(), loaded.seeds(), List.of(each.ca()),
                         each.issueClient(Hash.parse(loaded.cluster())), loaded.key(), List.of(each.secret()))
                         .save(kept);
             }
         }
+    }
+
+    /** After a put-back such a file serves as the admin profile, and is rewritten like any other. */
+    private boolean keeps(Path file, Authority authority) throws IOException {
+        return !Files.isSameFile(file, profile) && new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1)
+                .contains(SettingsFile.encode(authority.secret().bytes()));
     }
 
     /** Moves the secrets out of the profile, if it has any. It overwrites no other secret. */

@@ -5,6 +5,7 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.Provisioning;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code credential revoke}. */
-@Command(description = "Revoke a credential, on open connections too. Returns once no node can honour it, which takes 30 s if one does not answer. For an admin's, monitor's or provisioner's, every node must answer.")
+@Command(description = "Revoke a credential, on open connections too. Returns once no node can honour it, which takes 30 s if one does not answer.")
 public final class CredentialRevoke extends EnforcedCommand {
     record Revoked(String id, Set<Integer> unconfirmed, Set<Integer> mayHonour) {}
 
@@ -48,8 +49,8 @@ public final class CredentialRevoke extends EnforcedCommand {
         String name = HexFormat.of().toHexDigits(id());
         Set<Integer> mayHonour = new TreeSet<>(reached.mayIgnore());
         String caveat = reached.caveat("honour", "honoured");
-        // A node that is cut off must go on giving its status, since that is how an outage is mended.
-        if (seesStatus && !reached.unconfirmed().isEmpty()) {
+        // A node of an earlier release gives its status however long it is cut off.
+        if (seesStatus && !reached.unconfirmed().isEmpty() && admin.survey().level() < Build.THIRD_LEVEL) {
             fallShort();
             mayHonour.addAll(reached.unconfirmed());
             caveat = (reached.isComplete() ? "" : caveat) + " It may still see the status and the cluster's map at "

@@ -7,6 +7,7 @@ import dev.hawser.admin.Spread;
 import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
+import dev.hawser.admin.pki.Revocations;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
@@ -45,7 +46,7 @@ public final class KeysEnrol extends AdminCommand {
         // The node may be under any earlier authority, so for this one exchange all of them are trusted.
         Profile lenient = new Profile(profile.cluster(), profile.seeds(),
                 topology.authorities().stream().map(each -> Der.certificate(each.certificate())).toList(),
-                profile.certificate(), profile.key(), List.of());
+                admin.certificate(), profile.key(), List.of());
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
@@ -56,12 +57,13 @@ public final class KeysEnrol extends AdminCommand {
             long rankInUse = Rotation.rankInUse(topology, node, report);
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
             IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next.keys(), names);
+            if (issued == null) {
+                throw CliException.failed("node " + node + " says that it has had " + Revocations.UNRECORDED_KEYS
+                        + " keys that the directory has not recorded, and no revocation would reach another; bring the"
+                        + " directory back, and run this again");
+            }
             int epoch = KeyRank.epoch(issued.rank());
             String action = "enrol node " + node + " with key " + epoch;
-            if (issued.rank() > Rotation.highestUnrecorded(topology, entry, entry.newestRank())) {
-                // No revocation would reach this key unless the directory knows of it.
-                admin.order(List.of(new Change.IssueKey(issued)));
-            }
             if (knowsCredential) {
                 new AdminClient(client).announce(node, Admin.actor(), action);
             }

@@ -93,9 +93,9 @@ public final class KeysRevoke extends AdminCommand {
             NodeEntry entry = member(topology, node);
             long known = Math.max(newestPossible(topology, entry),
                     Rotation.rankInUse(topology, node, status.reports().get(node)));
-            // Whoever has the node's key need not own up to it.
+            // Whoever has the node's key need not own up to it, nor to one from a rotation whose order was held back.
             change = new Change.RetireKeys(node,
-                    1 + Math.max(known, Rotation.highestUnrecorded(topology, entry, known)));
+                    1 + Math.max(known, Rotation.highestUnrecorded(topology.authorities().size() - 1, entry, known)));
         } else if (topology.authorityFloor() < floor) {
             change = new Change.RetireAuthorities(floor);
         } else if (holdsOlder) {

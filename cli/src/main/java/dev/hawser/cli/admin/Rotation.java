@@ -77,11 +77,16 @@ final class Rotation {
         return possible ? rank : 0;
     }
 
-    /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
-    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys,
+    /**
+     * Signs a node's next public keys, at an epoch above any in force that it has used or been offered. A key counts once it
+     * is signed, whatever becomes of its order, so this gives null in place of one that a revocation would not reach.
+     */
+    static @Nullable IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys,
             List<String> names) {
-        return authority.issue(admin.cluster(), node.spec(), nextEpoch(authority.epoch(), node, rankInUse), keys,
-                names);
+        int epoch = nextEpoch(authority.epoch(), node, rankInUse < node.keyFloor() ? 0 : rankInUse);
+        return KeyRank.of(authority.epoch(), epoch) > highestUnrecorded(authority.epoch(), node, node.newestRank())
+                ? null
+                : authority.issue(admin.cluster(), node.spec(), epoch, keys, names);
     }
 
     private static int nextEpoch(int authority, NodeEntry node, long rankInUse) {
@@ -92,9 +97,8 @@ final class Rotation {
                 : epoch;
     }
 
-    /** The highest rank that {@code keys enrol} gives without the directory, to a node whose key is of {@code rank}. */
-    static long highestUnrecorded(Topology topology, NodeEntry node, long rank) {
-        int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rank));
+    /** The highest rank that an authority signs without the directory, for a node whose key is of {@code rank}. */
+    static long highestUnrecorded(int authority, NodeEntry node, long rank) {
         return KeyRank.of(authority, Math.min(KeyRank.MAX_EPOCH - 2,
                 nextEpoch(authority, node, rank) - 1 + Revocations.UNRECORDED_KEYS));
     }
@@ -111,9 +115,11 @@ final class Rotation {
                 withProvenFloors(status.topology(), nodes.stream().filter(status.reports()::containsKey).toList()),
                 AdminClient.NEXT_KEYS, KeyRequest::decode)).given();
         List<IssuedKey> keys = new ArrayList<>();
-        new TreeMap<>(next).forEach((id, request) -> keys.add(issue(admin, authority, status.topology().node(id),
-                rankInUse(status.topology(), id, status.reports().get(id)), request.keys(),
-                given != null ? given : HttpsNames.approved(status.topology(), id, request.inUse()))));
+        new TreeMap<>(next).forEach((id, request) -> Stream
+                .ofNullable(issue(admin, authority, status.topology().node(id),
+                        rankInUse(status.topology(), id, status.reports().get(id)), request.keys(),
+                        given != null ? given : HttpsNames.approved(status.topology(), id, request.inUse())))
+                .forEach(keys::add));
         int keysPerOrder = ORDER_BYTES / keys.stream().mapToInt(each -> each.encode().length).max().orElse(1);
         for (int from = 0; from < keys.size(); from += keysPerOrder) {
             List<IssuedKey> some = keys.subList(from, Math.min(keys.size(), from + keysPerOrder));

@@ -8,6 +8,8 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
+import dev.hawser.testkit.KnownBug;
+import dev.hawser.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +90,22 @@ class RotationTest {
             cluster.ok("keys enrol --node 5");
             cluster.stop(1);
             cluster.await("node 5 counts", () -> cluster.run("node safe-to-stop 2").exit() == 0);
+        }
+    }
+
+    /** A certificate's chain is bounded, so none reaches the root that the node has. */
+    @Test
+    void aNodeThatSleptThroughSixteenAuthoritiesIsEnrolledAgain() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.stop(3);
+            for (int authority = 1; authority <= Trust.MAX_CHAIN; authority++) {
+                Lockout.carryOut(cluster.profile);
+            }
+            cluster.refused("keys rotate --authority", "Still on old keys: node 3");
+            cluster.ok("keys revoke --authority");
+            cluster.start(3);
+            KnownBug.shows("BAD_CERTIFICATE", () -> cluster.ok("keys enrol --node 3"));
+            cluster.ok("node remove 3");
         }
     }
 

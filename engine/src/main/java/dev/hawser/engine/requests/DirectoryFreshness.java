@@ -64,6 +64,11 @@ public final class DirectoryFreshness {
         return loop.platform.nanos() - vouchedUntil <= 0;
     }
 
+    /** Whether a revocation that has returned can have missed this node only together with a majority. From any thread. */
+    boolean isInTouch() {
+        return loop.platform.nanos() - trustedUntil <= 0;
+    }
+
     /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
     @Nullable
     String trouble() {
@@ -83,7 +88,7 @@ public final class DirectoryFreshness {
         if (!shards.anyRecovered() && starting != null) {
             return starting;
         }
-        return loop.platform.nanos() - trustedUntil > 0 ? cutOff : null;
+        return isInTouch() ? null : cutOff;
     }
 
     /** From any thread. */

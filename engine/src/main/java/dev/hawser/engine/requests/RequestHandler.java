@@ -77,6 +77,10 @@ public final class RequestHandler {
         return freshness.trouble() == null;
     }
 
+    public boolean mayHonourKeys() {
+        return freshness.isInTouch();
+    }
+
     public boolean mayShowTenants() {
         return isCurrent() && freshness.isVouchedFor();
     }

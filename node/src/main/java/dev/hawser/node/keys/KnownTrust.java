@@ -1,5 +1,6 @@
 package dev.hawser.node.keys;
 
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.client.files.PrivateFiles;
@@ -12,6 +13,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,6 +74,7 @@ public final class KnownTrust {
     private final Path folder;
     private final Trust peers;
     private final Trust clients;
+    private final Trust operators;
     private final Object saving = new Object();
     private volatile Facts facts;
     private volatile Facts saved;
@@ -96,9 +99,10 @@ public final class KnownTrust {
                 Optional.empty()).orElse(null);
         savedPin = pin;
         peers = new Trust(cluster.toString(), Set.of(Identity.Role.NODE), this::inForce);
-        // No certificate grants anything on the client port, so profiles outlive the authority that issued them.
+        // No profile's certificate grants anything on the client port, so profiles outlive the authority that issued them.
         // Nodes connect there too, to pass requests on.
         clients = new Trust(cluster.toString(), Set.of(Identity.Role.values()), () -> facts.authorities());
+        operators = new Trust(cluster.toString(), Set.of(Identity.Role.CLIENT), this::inForce);
     }
 
     public static void save(Path folder, Facts facts, @Nullable LogPosition pin) throws IOException {
@@ -123,6 +127,15 @@ public final class KnownTrust {
 
     public Trust clients() {
         return clients;
+    }
+
+    /** Whether a caller's certificate is one that the holder of an authority in force made for itself. */
+    public boolean showsAuthority(List<X509Certificate> chain) {
+        try {
+            return KeyRank.epoch(operators.check(chain).rank()) == Authority.HOLDER;
+        } catch (PeerRefusedException retired) {
+            return false;
+        }
     }
 
     public Facts facts() {

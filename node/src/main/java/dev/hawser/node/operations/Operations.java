@@ -8,6 +8,7 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.Engine;
 import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.NodeThreads;
@@ -43,6 +44,9 @@ public final class Operations {
             "this node has no such operation");
     private static final Reply NOT_CURRENT = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node is starting, is cut off, or has no shards");
+    private static final Reply OUT_OF_TOUCH = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node is running, but is starting or cut off from a majority, so it cannot tell whether that key is"
+                    + " revoked; start or reconnect the others, or use the admin profile with its authority file");
 
     /** The credential is valid; what it may do is for the handler to check, unless it was registered for admins. */
     public interface Handler {
@@ -57,12 +61,14 @@ public final class Operations {
     private final Map<String, Handler> forNodes = new ConcurrentHashMap<>();
     private final Set<String> keyless = ConcurrentHashMap.newKeySet();
     private final BooleanSupplier directoryIsCurrent;
+    private final BooleanSupplier mayHonourKeys;
     private final NodeThreads threads;
 
-    public Operations(Directory directory, BooleanSupplier directoryIsCurrent, Alarms alarms, NodeThreads threads) {
+    public Operations(Engine engine, Alarms alarms, NodeThreads threads) {
         this.threads = threads;
-        this.directoryIsCurrent = directoryIsCurrent;
-        this.directory = directory;
+        directoryIsCurrent = engine::mayShowTenants;
+        mayHonourKeys = engine::mayHonourKeys;
+        directory = engine.directory();
         this.alarms = alarms;
     }
 
@@ -142,7 +148,7 @@ public final class Operations {
 
     /**
      * For a handler that shows tenants' names or data. A node that has just started, or is cut off, may honour a credential
-     * that was revoked while it was away. Other handlers must work then, since they are how an operator brings it back.
+     * that was revoked while it was away. Other handlers must work then for the authority's holder, who brings it back by them.
      */
     public Handler onceCurrent(Handler handler) {
         return (credential, call) -> {
@@ -187,9 +193,14 @@ public final class Operations {
         }
     }
 
-    public void handle(Request.Call call, Reservation reservation, Consumer<Reply> reply) {
+    /** {@code holdsAuthority} is asked only by a node that cannot tell whether the caller's key is revoked. */
+    public void handle(Request.Call call, BooleanSupplier holdsAuthority, Reservation reservation,
+            Consumer<Reply> reply) {
+        boolean keyed = !keyless.contains(call.operation());
+        // Before the key is looked up, since catching up both ends the doubt and brings the revocation.
+        boolean inDoubt = keyed && !mayHonourKeys.getAsBoolean();
         long version = directory.version();
-        Credential credential = keyless.contains(call.operation()) ? NOBODY : directory.authenticate(call.key());
+        Credential credential = keyed ? directory.authenticate(call.key()) : NOBODY;
         Handler handler = handlers.get(call.operation());
         if (credential == null) {
             reply.accept(Directory.notBefore(call.key()) > version
@@ -197,6 +208,8 @@ public final class Operations {
                     : UNAUTHENTICATED);
         } else if (handler == null) {
             reply.accept(NO_SUCH_OPERATION);
+        } else if (inDoubt && !holdsAuthority.getAsBoolean()) {
+            reply.accept(OUT_OF_TOUCH);
         } else {
             start(handler, credential, call, reservation, reply);
         }

@@ -77,7 +77,8 @@ public final class RollCalls {
 
     private void answer(byte[] encoded, Consumer<byte[]> back) {
         RollCall.Signed question = questionFor(encoded);
-        if (question != null) {
+        // A node that is left out is called directly, where the authority's holder can show itself.
+        if (question != null && engine.mayHonourKeys()) {
             RollCall call = question.call();
             Thread.startVirtualThread(() -> {
                 Credential asker = question.asker(directory, System.currentTimeMillis());
