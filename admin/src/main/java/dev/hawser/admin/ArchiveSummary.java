@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The archive and the disks, as the nodes that answered report them.
  *
- * @param location the one that most of them name
- * @param shards by id, each as its leader says
+ * @param location the one that most of those with the current directory name
+ * @param shards by id, each as its leader says, if that uses this location
  * @param isWhole whether every shard is among them
  * @param directoryVersion the newest that a node has read back from the archive
  */
@@ -24,16 +25,18 @@ public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<In
     public static ArchiveSummary of(ClusterStatus status) {
         Map<Integer, NodeArchive> nodes = new TreeMap<>();
         Map<Integer, NodeArchive.Shard> shards = new TreeMap<>();
-        status.reports().forEach((node, report) -> {
-            NodeArchive archive = report.archive();
-            if (archive != null) {
-                nodes.put(node, archive);
-                archive.shards().stream().filter(replica -> speaksFor(status, node, replica.shard()))
-                        .forEach(replica -> shards.merge(replica.shard(), replica, ArchiveSummary::furthest));
-            }
-        });
-        return new ArchiveSummary(commonest(nodes, NodeArchive::location),
-                Objects.requireNonNullElse(commonest(nodes, NodeArchive::era), 0), nodes, shards,
+        status.reports().forEach(
+                (node, report) -> Optional.ofNullable(report.archive()).ifPresent(archive -> nodes.put(node, archive)));
+        Map<Integer, NodeArchive> current = new TreeMap<>(nodes);
+        current.keySet().removeIf(node -> Objects.requireNonNull(status.reports().get(node)).directoryVersion() < status
+                .directory().version());
+        ArchiveLocation location = commonest(current.isEmpty() ? nodes : current, NodeArchive::location);
+        nodes.forEach((node, archive) -> archive.shards().stream()
+                .filter(replica -> Objects.equals(archive.location(), location)
+                        && speaksFor(status, node, replica.shard()))
+                .forEach(replica -> shards.merge(replica.shard(), replica, ArchiveSummary::furthest)));
+        return new ArchiveSummary(location, Objects.requireNonNullElse(commonest(nodes, NodeArchive::era), 0), nodes,
+                shards,
                 shards.size() == status.shards().size(),
                 nodes.values().stream().mapToLong(NodeArchive::directoryVersion).max().orElse(0));
     }
@@ -52,6 +55,19 @@ public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<In
         List<T> said = nodes.values().stream().map(part).filter(Objects::nonNull).toList();
         return said.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting())).entrySet().stream()
                 .max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElse(null);
+    }
+
+    /** The nodes that have yet to hear of the location, and so may archive and trim into the one before. */
+    public List<Integer> unaware() {
+        return nodes.entrySet().stream().filter(each -> !Objects.equals(each.getValue().location(), location))
+                .map(Map.Entry::getKey).toList();
+    }
+
+    /** Why some shard is not among them. */
+    public String whyNotWhole() {
+        return unaware().isEmpty()
+                ? "a shard has no leader"
+                : Names.nodes(unaware()) + " may still use another archive";
     }
 
     public long bytes() {

@@ -53,9 +53,12 @@ public final class ArchiveFlush extends AdminCommand {
             }
             terminal().progress("archived " + (all - left.size()) + " of " + Names.count(all, "shard"));
             if (!deadline.pause()) {
+                ArchiveSummary archive = ArchiveSummary.of(status);
                 throw CliException.failed("after " + seconds + " s, still archiving " + Names.shards(left) + ": "
-                        + ArchiveSummary.of(status).nodes().values().stream().map(NodeArchive::trouble)
-                                .filter(trouble -> !trouble.isEmpty()).findFirst().orElse("see `hawser status`"));
+                        + archive.nodes().values().stream().map(NodeArchive::trouble)
+                                .filter(trouble -> !trouble.isEmpty()).findFirst()
+                                .orElse((archive.isWhole() ? "" : archive.whyNotWhole() + "; ")
+                                        + "see `hawser status`"));
             }
         }
         long bytes = ArchiveSummary.of(status).bytes();
@@ -64,7 +67,9 @@ public final class ArchiveFlush extends AdminCommand {
     }
 
     private static Map<Integer, List<Integer>> byLeader(ClusterStatus status, Set<Integer> shards) {
-        return shards.stream().filter(shard -> status.shard(shard).leader() != 0)
+        List<Integer> unaware = ArchiveSummary.of(status).unaware();
+        return shards.stream()
+                .filter(shard -> status.shard(shard).leader() != 0 && !unaware.contains(status.shard(shard).leader()))
                 .collect(Collectors.groupingBy(shard -> status.shard(shard).leader()));
     }
 }

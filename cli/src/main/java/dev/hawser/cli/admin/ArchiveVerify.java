@@ -38,9 +38,9 @@ public final class ArchiveVerify extends HawserCommand {
      * The archive to check.
      *
      * @param live what the cluster that uses it says, or null
-     * @param isWhole whether that is of every shard
+     * @param gap why that is not of every shard, or null
      */
-    private record Source(ArchiveLocation location, HistoryChoice.@Nullable Live live, boolean isWhole) {}
+    private record Source(ArchiveLocation location, HistoryChoice.@Nullable Live live, @Nullable String gap) {}
 
     private static final Duration ELECTIONS = Duration.ofSeconds(10);
 
@@ -87,7 +87,7 @@ public final class ArchiveVerify extends HawserCommand {
             throw CliException.failed("the archive does not verify: " + CutReport.firstOf(report.problems()));
         }
         say("Verified: " + (survey.isQuick() ? "the newest state of " : "") + report.summary()
-                + (source.live != null && source.isWhole
+                + (source.live != null && source.gap == null
                         ? ", and all that the cluster has archived."
                         : ". It was not compared with a running cluster, and an archive can hide its newest objects;"
                                 + " --expect compares it with a receipt or an export."));
@@ -96,9 +96,10 @@ public final class ArchiveVerify extends HawserCommand {
     private Source clustersOwn() throws IOException, InterruptedException {
         try {
             Source source = ask();
-            if (source.live != null && !source.isWhole) {
-                throw CliException.failed("a shard has no leader to say how far it is archived: see `hawser status`,"
-                        + " or name the archive with --archive URL");
+            if (source.live != null && source.gap != null) {
+                throw CliException
+                        .failed(source.gap + ", so nobody can say how far each shard is archived: see `hawser status`,"
+                                + " or name the archive with --archive URL");
             }
             return source;
         } catch (CliException down) {
@@ -113,9 +114,9 @@ public final class ArchiveVerify extends HawserCommand {
     private Source named(ArchiveLocation location) throws IOException, InterruptedException {
         try {
             Source own = trust == null ? ask() : null;
-            return own != null && own.location.equals(location) ? own : new Source(location, null, false);
+            return own != null && own.location.equals(location) ? own : new Source(location, null, null);
         } catch (CliException | HawserException noAnswer) {
-            return new Source(location, null, false);
+            return new Source(location, null, null);
         }
     }
 
@@ -133,7 +134,7 @@ public final class ArchiveVerify extends HawserCommand {
                     : new HistoryChoice.Live(admin.evidence().position(status.directory().version()).orElseThrow(),
                             archive.shards().values().stream()
                                     .collect(Collectors.toMap(NodeArchive.Shard::shard, NodeArchive.Shard::archived))),
-                    archive.isWhole());
+                    archive.isWhole() ? null : archive.whyNotWhole());
         }
     }
 }

@@ -41,7 +41,7 @@ public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int e
 
     private String lag() {
         if (lagSeconds == null || lagBytes == null) {
-            return " or more. Its lag is not known, since some shard has no leader to measure it.";
+            return " or more. Its lag is not known, since some shard has no leader that uses it.";
         }
         return lagSeconds == 0 && lagBytes == 0
                 ? ", with no lag."

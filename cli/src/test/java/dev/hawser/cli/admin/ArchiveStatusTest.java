@@ -1,9 +1,12 @@
 package dev.hawser.cli.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.engine.Engine;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,28 @@ class ArchiveStatusTest {
             });
             cluster.awaitSaying("lag is not known");
         }
+    }
+
+    @Test
+    void aMoveIsNotCompleteWhileALeaderUsesTheOldPlace(@TempDir Path dir) throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 1, Map.of())) {
+            cluster.ok("archive set " + dir.resolve("place-new"));
+            cluster.ok("archive flush");
+            for (int node = 1; node <= 3; node++) {
+                Engine engine = cluster.running(node).engine();
+                cluster.misreport(node, AdminClient.STATUS, report -> leadsShardZero(engine)
+                        ? new String(report, ISO_8859_1).replace("place-new", "place-old").getBytes(ISO_8859_1)
+                        : report);
+            }
+            cluster.refused("archive flush --timeout 2", "may still use another archive");
+            cluster.refused("archive verify", "may still use another archive");
+            assertTrue(lag(cluster).isNull());
+        }
+    }
+
+    private static boolean leadsShardZero(Engine engine) {
+        return engine.report().join().replicas().stream()
+                .anyMatch(replica -> replica.shard() == 0 && replica.writable());
     }
 
     private static JsonNode lag(OperatedCluster cluster) throws Exception {
