@@ -1,8 +1,12 @@
 package dev.hawser.cli.admin;
 
+import static dev.hawser.cli.admin.Vaults.append;
+import static dev.hawser.cli.admin.Vaults.archiving;
+import static dev.hawser.cli.admin.Vaults.flush;
+import static dev.hawser.cli.admin.Vaults.restore;
+import static dev.hawser.cli.admin.Vaults.restored;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hawser.cli.admin.OperatedCluster.Ran;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +40,7 @@ class ArchiveProceduresTest {
                 cluster.stop(1);
             }
             cluster.ok("archive set " + first);
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             assertEquals(0, cluster.ok("archive status --json").json().get("lag_bytes").asLong());
 
             cluster.refused("archive set " + second, "copy");
@@ -46,17 +50,16 @@ class ArchiveProceduresTest {
             Files.move(mounted, first);
             Vaults.copy(first, second);
             append(cluster, '2');
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             cluster.ok("archive set " + second);
             Vaults.copy(first, second);
             append(cluster, '3');
-            cluster.ok("receipt acme account 3 --out " + receipt);
-            cluster.ok("archive flush --timeout 60");
+            cluster.ok("receipt acme s 3 --out " + receipt);
+            flush(cluster);
             cluster.ok("archive verify --expect " + receipt);
 
             cluster.stop(oneIsDown ? new int[]{2, 3} : new int[]{1, 2, 3});
-            cluster.ok("cluster restore --accept-loss --archive " + second + " --expect " + receipt + " --inventory "
-                    + Vaults.inventory(dir, 3) + " --set memory=32MiB --out " + bundles);
+            cluster.ok(restore(second, bundles, 3) + " --expect " + receipt);
         }
         try (var restored = new OperatedCluster(bundles, 3, 0)) {
             restored.start(5, 6);
@@ -66,9 +69,9 @@ class ArchiveProceduresTest {
             } else {
                 restored.start(4);
             }
-            restored.await("it serves", () -> restored.run("read acme account --raw").out().equals("123"));
+            restored.await("it serves", () -> restored.run("read acme s --raw").out().equals("123"));
             append(restored, '4');
-            restored.ok("archive flush --timeout 60");
+            flush(restored);
             if (oneIsDown) {
                 Path third = dir.resolve("third");
                 Vaults.copy(second, third);
@@ -79,7 +82,7 @@ class ArchiveProceduresTest {
             }
             restored.awaitSaying("is healthy");
             restored.await("node 4 has it all",
-                    () -> restored.run("read acme account --raw --node 4").out().equals("1234"));
+                    () -> restored.run("read acme s --raw --node 4").out().equals("1234"));
             restored.ok("archive verify");
         }
     }
@@ -92,13 +95,12 @@ class ArchiveProceduresTest {
         Path later = dir.resolve("later.export");
         Path bundles = dir.resolve("bundles");
         List<String> cursors = new ArrayList<>();
-        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 4, Map.of())) {
-            cluster.ok("archive set " + vault);
+        try (var cluster = archiving(dir, 4, Map.of())) {
             cluster.ok("tenant create acme --shards 2");
             cluster.ok("tenant create quiet --shards 2");
             assertEquals(0, cluster.run(cluster.profile, new byte[]{'1'}, "append quiet account").exit());
             append(cluster, '1');
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             cursors.add(cluster.ok("read quiet --json").json().get("cursor").asText());
             cursors.add(cluster.ok("read quiet --start end --json").json().get("cursor").asText());
             cluster.ok("export quiet --out " + export);
@@ -112,12 +114,9 @@ class ArchiveProceduresTest {
 
             cluster.ok("archive verify --archive " + before + " --expect " + export);
             cluster.refused("archive verify --archive " + before + " --expect " + later, "ends at entry");
-            cluster.ok("cluster restore --accept-loss --archive " + before + " --inventory " + Vaults.inventory(dir, 3)
-                    + " --set memory=32MiB --out " + bundles);
+            cluster.ok(restore(before, bundles, 3));
         }
-        try (var restored = new OperatedCluster(bundles, 3, 0)) {
-            restored.start(4, 5, 6);
-            restored.awaitSaying("is healthy");
+        try (var restored = restored(bundles, 4, 5, 6)) {
             assertEquals(0, restored.run(restored.profile, new byte[]{'2'}, "append quiet account").exit());
             assertEquals("2", restored.ok("read quiet --raw --cursor " + cursors.get(0)).out());
             assertEquals("2", restored.ok("read quiet --raw --cursor " + cursors.get(1)).out());
@@ -133,10 +132,5 @@ class ArchiveProceduresTest {
             assertEquals("", restored.ok("read acme --raw --group second --accept-loss").out());
             restored.refused("position reset acme third --accept-loss", "no such position");
         }
-    }
-
-    private static void append(OperatedCluster cluster, char digit) {
-        Ran appended = cluster.run(cluster.profile, new byte[]{(byte) digit}, "append acme account");
-        assertEquals(0, appended.exit(), appended::toString);
     }
 }

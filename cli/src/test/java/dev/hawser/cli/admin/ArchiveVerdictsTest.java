@@ -1,12 +1,17 @@
 package dev.hawser.cli.admin;
 
+import static dev.hawser.cli.admin.Vaults.append;
+import static dev.hawser.cli.admin.Vaults.archiving;
+import static dev.hawser.cli.admin.Vaults.files;
+import static dev.hawser.cli.admin.Vaults.flush;
+import static dev.hawser.cli.admin.Vaults.restore;
+import static dev.hawser.cli.admin.Vaults.restored;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -26,36 +31,19 @@ class ArchiveVerdictsTest {
     @TempDir
     Path dir;
 
-    private String restore(Path archive, String out, int machines) throws IOException {
-        return "cluster restore --accept-loss --archive " + archive + " --inventory " + Vaults.inventory(dir, machines)
-                + " --set memory=32MiB --out " + dir.resolve(out);
-    }
-
-    private static void append(OperatedCluster cluster, byte[] data) {
-        OperatedCluster.Ran appended = cluster.run(cluster.profile, data, "append acme s --format binary");
-        assertEquals(0, appended.exit(), appended::toString);
-    }
-
-    private static List<Path> files(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
-            return files.filter(Files::isRegularFile).toList();
-        }
-    }
-
     @Test
     void aPlaceThatLacksWhatTheClusterHasTrimmedDoesNotVerify() throws Exception {
         Path vault = dir.resolve("vault");
         Path whole = dir.resolve("whole");
-        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of("local-retention", "1MiB"))) {
-            cluster.ok("archive set " + vault);
+        try (var cluster = archiving(dir, 1, Map.of("local-retention", "1MiB"))) {
             cluster.ok("tenant create acme");
             append(cluster, new byte[1]);
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             List<Path> copied = files(vault);
             long archived = cluster.ok("archive status --json").json().get("archived_entries").asLong();
             cluster.await("every node has trimmed more than the copy has", () -> {
                 append(cluster, new byte[500_000]);
-                cluster.ok("archive flush --timeout 60");
+                flush(cluster);
                 return Stream.of(1, 2, 3)
                         .allMatch(node -> cluster.running(node).engine().store().trims().trimmed(0) > archived);
             });
@@ -80,9 +68,8 @@ class ArchiveVerdictsTest {
         Path noTenant = dir.resolve("no-tenant");
         Path receipt = dir.resolve("receipt");
         Path service = dir.resolve("service.profile");
-        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of())) {
-            cluster.ok("archive set " + vault);
-            cluster.ok("archive flush --timeout 60");
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            flush(cluster);
             Vaults.copy(vault, noTenant);
             List<Path> early = files(noTenant);
             cluster.ok("tenant create acme");
@@ -91,7 +78,7 @@ class ArchiveVerdictsTest {
             cluster.refused("receipt acme s 1 --out " + cluster.profile, "already exists");
             cluster.ok("credential create acme --out " + service);
             Path colleague = Files.copy(cluster.profile, dir.resolve("colleague.profile"));
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             Vaults.copy(vault, beforeTheRotation);
             Vaults.copy(vault, noTenant);
             for (Path file : files(noTenant)) {
@@ -112,12 +99,12 @@ class ArchiveVerdictsTest {
                 cluster.ok("export acme --out " + export);
                 cluster.ok("verify " + export);
             }
-            cluster.refused(restore(beforeTheRotation, "doubted", 3), "--accept-retired-keys");
-            cluster.ok(restore(beforeTheRotation, "doubted", 3) + " --accept-retired-keys");
+            cluster.refused(restore(beforeTheRotation, dir.resolve("doubted"), 3), "--accept-retired-keys");
+            cluster.ok(restore(beforeTheRotation, dir.resolve("doubted"), 3) + " --accept-retired-keys");
 
             cluster.stop(3);
             assertNotEquals(0, cluster.run("keys rotate --authority").exit());
-            cluster.ok("archive flush --timeout 60");
+            flush(cluster);
             Vaults.copy(vault, insideIt);
             cluster.start(3);
             cluster.awaitAtRest();
@@ -130,11 +117,9 @@ class ArchiveVerdictsTest {
                 cluster.ok("tenant create lost-" + order);
             }
             cluster.ok("trust refresh " + service);
-            cluster.ok(restore(insideIt, "bundles", 3) + " --accept-retired-keys");
+            cluster.ok(restore(insideIt, dir.resolve("bundles"), 3) + " --accept-retired-keys");
         }
-        try (var restored = new OperatedCluster(dir.resolve("bundles"), 3, 0)) {
-            restored.start(4, 5, 6);
-            restored.awaitSaying("is healthy");
+        try (var restored = restored(dir.resolve("bundles"), 4, 5, 6)) {
             restored.ok("tenant create later");
             restored.ok("receipt acme s 1");
             restored.ok("trust refresh " + service);
@@ -153,30 +138,27 @@ class ArchiveVerdictsTest {
         Path copy = dir.resolve("copy");
         Path root = dir.resolve("old/trust.root");
         Path receipt = dir.resolve("receipt");
-        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of())) {
-            cluster.ok("archive set " + vault);
+        try (var cluster = archiving(dir, 1, Map.of())) {
             cluster.ok("tenant create acme");
-            append(cluster, new byte[]{'a'});
-            cluster.ok("archive flush --timeout 60");
+            append(cluster, 'a');
+            flush(cluster);
             Vaults.copy(vault, copy);
-            append(cluster, new byte[]{'b'});
-            cluster.ok("archive flush --timeout 60");
+            append(cluster, 'b');
+            flush(cluster);
             cluster.ok("trust export --out " + dir.resolve("old"));
             cluster.stop(1, 2, 3);
 
-            cluster.ok(restore(copy, "drill", 1));
+            cluster.ok(restore(copy, dir.resolve("drill"), 1));
             Vaults.copy(vault, copy);
-            cluster.ok(restore(copy, "next", 1) + " --era 0");
-            cluster.ok(restore(vault, "real", 1));
+            cluster.ok(restore(copy, dir.resolve("next"), 1) + " --era 0");
+            cluster.ok(restore(vault, dir.resolve("real"), 1));
             // The files from before a restore serve for the one after it.
-            cluster.ok(restore(vault, "again", 1));
+            cluster.ok(restore(vault, dir.resolve("again"), 1));
         }
         String cursor;
-        try (var drill = new OperatedCluster(dir.resolve("drill"), 1, 0)) {
-            drill.start(4);
-            drill.awaitAtRest();
+        try (var drill = restored(dir.resolve("drill"), 4)) {
             for (int event = 0; event < 10; event++) {
-                append(drill, new byte[]{'d'});
+                append(drill, 'd');
             }
             cursor = drill.ok("read acme --json").json().get("cursor").asText();
             drill.ok("receipt acme s 2 --out " + receipt);
@@ -194,9 +176,7 @@ class ArchiveVerdictsTest {
                 assertTrue(read.exit() == 1 && read.err().contains("authority"), read::toString);
             }
         }
-        try (var next = new OperatedCluster(dir.resolve("next"), 1, 0)) {
-            next.start(4);
-            next.awaitAtRest();
+        try (var next = restored(dir.resolve("next"), 4)) {
             next.refused("read acme --cursor " + cursor, "a restore lost");
             assertEquals("ab", next.ok("read acme --raw --accept-loss --cursor " + cursor).out());
         }
@@ -208,17 +188,16 @@ class ArchiveVerdictsTest {
         assertEquals(0, new ProcessBuilder("tar", "-xzf", "../compat/archive-3-with-test-keys.tar.gz", "-C",
                 dir.toString()).start().waitFor());
         try (var lost = new OperatedCluster(dir, 1, 0)) {
-            lost.ok(restore(dir.resolve("archive"), "bundles", 3) + " --expect " + dir.resolve("globex.export"));
+            lost.ok(restore(dir.resolve("archive"), dir.resolve("bundles"), 3) + " --expect "
+                    + dir.resolve("globex.export"));
         }
-        try (var restored = new OperatedCluster(dir.resolve("bundles"), 3, 0)) {
-            restored.start(8, 9, 10);
-            restored.awaitSaying("is healthy");
+        try (var restored = restored(dir.resolve("bundles"), 8, 9, 10)) {
             for (String tenant : List.of("acme", "globex")) {
                 assertEquals("\"founded\"\"rotated\"\"moved\"\"restored\"",
                         restored.ok("read " + tenant + " s --raw").out());
             }
             append(restored, new byte[1]);
-            restored.ok("archive flush --timeout 60");
+            flush(restored);
             assertEquals(9, restored.ok("archive verify --json").json().get("events").asInt());
         }
     }

@@ -216,12 +216,9 @@ class StolenAuthorityTest {
             lastOwn = lastOrder(cluster);
             cluster.ok("archive flush --timeout 60");
             cluster.stop(1);
-            cluster.ok("cluster restore --accept-loss --archive " + vault + " --inventory " + Vaults.inventory(dir, 3)
-                    + " --set memory=32MiB --out " + bundles);
+            cluster.ok(Vaults.restore(vault, bundles, 3));
         }
-        try (var restored = new OperatedCluster(bundles, 3, 0)) {
-            restored.start(2, 3, 4);
-            restored.awaitSaying("is healthy");
+        try (var restored = Vaults.restored(bundles, 2, 3, 4)) {
             Ran ran = restored.run("keys recover --no-wait --json --after " + lastOwn);
             assertEquals(3, topology(restored).members().size(), ran::toString);
             assertEquals(1, ran.exit(), ran::toString);
