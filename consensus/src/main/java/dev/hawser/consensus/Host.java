@@ -107,6 +107,9 @@ public interface Host {
     /** Tells a member that lacks trimmed entries of a base to start from. It may come to nothing, or to a {@link Backlog#send}. */
     void offerBase(Backlog backlog);
 
+    /** Whether a move may go on without the archived entries that only its leaving members keep. If not, ask again. */
+    boolean mayGiveUpCopies(int shard);
+
     /** Calls {@link Backlog#send} once, when its turn has come. */
     void catchUp(Backlog backlog);
 

@@ -107,6 +107,8 @@ public final class Archiver {
             }
             case Message.BaseOffer offer -> trimming.onOffer(shard, from, offer);
             case Message.LinkedBaseOffer offer -> trimming.onOffer(shard, from, offer);
+            case Message.LeaveRequest request -> trimming.leavers.onRequest(shard, from, request.generation());
+            case Message.MayLeave answer -> trimming.leavers.onAnswer(shard, from, answer.generation());
         }
         return null;
     }

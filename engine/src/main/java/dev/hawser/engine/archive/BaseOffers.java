@@ -20,10 +20,10 @@ final class BaseOffers {
     private final ShardSet set;
     private final Loop loop;
     private final Proofs proofs;
-    private final OfferLooks looks;
+    private final WholeLooks looks;
     private final ArchiveCopies copy;
 
-    BaseOffers(ShardSet set, Proofs proofs, OfferLooks looks) {
+    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
@@ -36,8 +36,7 @@ final class BaseOffers {
         int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
-        // A shard that is short of copies gives up none for this one, and cannot wait.
-        if (shard == null || stored == null || (backlog.urgency() == Urgency.MOVE && !looks.allowOffer(shard))) {
+        if (shard == null || stored == null) {
             return;
         }
         ArchiveCertificate newest = shard.replica.log().archived();
@@ -61,7 +60,7 @@ final class BaseOffers {
     void offerNewest(HostedShard shard, int node) {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (node != loop.self() && newest != null
-                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.allowOffer(shard)) {
+                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.hasPassed(shard)) {
             set.host.send(node, new Message.BaseOffer(shard.id, newest));
         }
     }

@@ -15,7 +15,7 @@ final class Lanes {
     final Lane checks;
     final Lane trims;
     /** These may read days of log, which no trim must wait for. */
-    final Lane offerLooks;
+    final Lane wholeLooks;
     final Lane rewrites;
     final Lane scrubs;
 
@@ -26,12 +26,12 @@ final class Lanes {
         cuts = new Lane(set, 1);
         checks = new Lane(set, 1);
         trims = new Lane(set, Math.clamp((int) set.loop.settings.cores() / 2, 2, 4));
-        offerLooks = new Lane(set, 4);
+        wholeLooks = new Lane(set, 4);
         rewrites = new Lane(set, 1);
         scrubs = new Lane(set, 1);
     }
 
     void eachSecond() {
-        Stream.of(offers, directory, looks, cuts, checks, trims, offerLooks, rewrites, scrubs).forEach(Lane::tick);
+        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs).forEach(Lane::tick);
     }
 }

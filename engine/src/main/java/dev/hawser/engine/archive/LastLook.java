@@ -3,8 +3,8 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedLog.Piece;
+import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
 import dev.hawser.protocol.archive.Base;
@@ -84,7 +84,7 @@ final class LastLook {
     }
 
     /** Of all that the base covers and this replica has not trimmed. */
-    static LastLook beforeOffer(Store store, ShardObjects objects, Certified newest, Seen seen) {
+    static LastLook ofAllKept(Store store, ShardObjects objects, Certified newest, Seen seen) {
         return new LastLook(store, objects, newest, newest.certificate().through(), seen, false);
     }
 

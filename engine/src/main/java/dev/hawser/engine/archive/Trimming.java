@@ -32,8 +32,9 @@ final class Trimming {
     private final ShardSet set;
     private final Loop loop;
     private final Trimmer trimmer;
-    private final OfferLooks looks;
+    private final WholeLooks looks;
     private final BaseOffers offers;
+    final Leavers leavers;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
     /** By shard, the certificate under which there was last nothing more to trim. */
@@ -46,9 +47,10 @@ final class Trimming {
         this.set = set;
         loop = set.loop;
         trimmer = new Trimmer(set, publisher, rewriter, lanes);
-        looks = new OfferLooks(set, rewriter, lanes.offerLooks);
+        looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
         offers = new BaseOffers(set, proofs, looks);
-        set.host.offerBasesWith(offers::offer);
+        leavers = new Leavers(set, looks);
+        set.host.trimWith(offers::offer, leavers::mayGo);
         set.repairs.tell(this::onDamage);
     }
 
@@ -92,6 +94,7 @@ final class Trimming {
 
     void eachSecond() {
         looks.eachSecond();
+        leavers.eachSecond();
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.
             set.all().stream().filter(shard -> shard.replica.leads())

@@ -38,6 +38,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ public final class ReplicaHost implements Host, Peers {
     private long nextBackgroundChangeAt;
     private long stallLoggedAt;
     private Consumer<Backlog> baseOffers = _ -> {};
+    private IntPredicate leaversMayGo = _ -> false;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
@@ -304,8 +306,14 @@ public final class ReplicaHost implements Host, Peers {
         loop.later(() -> baseOffers.accept(backlog));
     }
 
-    public void offerBasesWith(Consumer<Backlog> offers) {
+    @Override
+    public boolean mayGiveUpCopies(int shard) {
+        return leaversMayGo.test(shard);
+    }
+
+    public void trimWith(Consumer<Backlog> offers, IntPredicate mayGo) {
         baseOffers = offers;
+        leaversMayGo = mayGo;
     }
 
     @Override

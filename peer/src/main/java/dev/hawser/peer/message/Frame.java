@@ -14,7 +14,9 @@ import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Credit;
 import dev.hawser.peer.message.Message.Deltas;
 import dev.hawser.peer.message.Message.Entries;
+import dev.hawser.peer.message.Message.LeaveRequest;
 import dev.hawser.peer.message.Message.LinkedBaseOffer;
+import dev.hawser.peer.message.Message.MayLeave;
 import dev.hawser.peer.message.Message.PassOver;
 import dev.hawser.peer.message.Message.Probe;
 import dev.hawser.peer.message.Message.Pull;
@@ -144,6 +146,8 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.control().write(start(51, m, out));
                 m.checkpoint().write(out);
             }
+            case LeaveRequest m -> start(52, m, out).number(m.generation());
+            case MayLeave m -> start(53, m, out).number(m.generation());
             case RollCall m -> m.id().write(out.u8(56)).bytes(m.question());
             case RollAnswer m -> m.id().write(out.u8(57)).bytes(m.answer());
             case Pull m -> out.u8(12).number(m.after());
@@ -194,6 +198,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 49 -> new CertifySeal(Shards.read(in), ArchiveStatement.read(in), Seal.read(in));
             case 50 -> new BaseOffer(Shards.read(in), ArchiveCertificate.read(in));
             case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
+            case 52 -> new LeaveRequest(Shards.read(in), in.smallNumber());
+            case 53 -> new MayLeave(Shards.read(in), in.smallNumber());
             case 56 -> new RollCall(Id128.read(in), in.bytes());
             case 57 -> new RollAnswer(Id128.read(in), in.bytes());
             default -> null;

@@ -164,6 +164,12 @@ public sealed interface Message {
     /** The same for an older certificate: a control entry that holds it, and a new checkpoint on that entry. */
     record LinkedBaseOffer(int shard, SealedBatch control, Checkpoint checkpoint) implements ForArchive {}
 
+    /** The leader asks whether a move to this generation may give up the receiver's archived entries. From level 3. */
+    record LeaveRequest(int shard, int generation) implements ForArchive {}
+
+    /** Answers a {@link LeaveRequest}, once it may. */
+    record MayLeave(int shard, int generation) implements ForArchive {}
+
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}. From level 2.
      *

@@ -5,21 +5,31 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.StoredBase;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A replica gives up an entry only under a committed certificate, and only if the archive really has that entry. */
+/**
+ * A replica gives up an entry only under a committed certificate, and only if the archive really has that entry. A learner may start
+ * without one that the archive lacks, as long as a majority of the voters keep it.
+ */
 final class OnlyArchivedIsTrimmed extends Check {
     /** By base, how far it has been read back. */
     private final Map<Hash, Long> found = new HashMap<>();
+
+    private record Lacking(ArchivedLog archived, History.Fact fact) {}
+
+    private final List<Lacking> lacking = new ArrayList<>();
 
     OnlyArchivedIsTrimmed(World world) {
         super(world, "only what is archived is trimmed");
@@ -39,9 +49,36 @@ final class OnlyArchivedIsTrimmed extends Check {
         long from = found.getOrDefault(base.digest(), 0L);
         for (long index = from + 1; index <= stored.trimmed().index(); index++) {
             History.Fact fact = log.get((int) index - 1);
-            require(holds(archived, fact), () -> boot + " trims " + fact + ", which the archive lacks");
-            found.put(base.digest(), index);
+            if (!holds(archived, fact)) {
+                Configuration members = history.configuration(base.shard());
+                require(!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact),
+                        () -> boot + " trims " + fact + ", which the archive lacks");
+                lacking.add(new Lacking(archived, fact));
+            } else if (found.getOrDefault(base.digest(), 0L) == index - 1) {
+                found.put(base.digest(), index);
+            }
         }
+    }
+
+    @Override
+    public void committed(Boot boot, History.Fact fact) {
+        if (fact.entry.body() instanceof ControlEntry control) {
+            lacking.removeIf(each -> holds(each.archived, each.fact));
+            for (Lacking each : lacking) {
+                require(each.fact.entry.shard() != fact.entry.shard()
+                        || mostKeep(control.configuration().voters(), each.fact),
+                        () -> fact + " gives up copies of " + each.fact + ", which the archive lacks");
+            }
+        }
+    }
+
+    private boolean mostKeep(List<Integer> voters, History.Fact fact) {
+        return voters.stream().map(node -> world.machine(node).boot()).filter(boot -> boot != null && keeps(boot, fact))
+                .count() >= Shards.majority(voters.size());
+    }
+
+    private static boolean keeps(Boot boot, History.Fact fact) {
+        return boot.store().slot(fact.entry.shard(), fact.entry.index()) != null;
     }
 
     private static boolean holds(ArchivedLog archived, History.Fact fact) {

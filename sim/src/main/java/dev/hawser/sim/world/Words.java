@@ -78,6 +78,8 @@ public final class Words {
             case Message.CertifySeal m -> "through " + m.statement().end().index();
             case Message.BaseOffer m -> "through " + m.certificate().through();
             case Message.LinkedBaseOffer m -> "in entry " + m.control().firstIndex();
+            case Message.LeaveRequest m -> "generation " + m.generation();
+            case Message.MayLeave m -> "generation " + m.generation();
             case Message.PassOver m -> "term " + m.term();
             case Message.StandAside m -> "term " + m.term() + " " + of(m.incarnation());
             case Message.CosignRequest m -> of(m.body());

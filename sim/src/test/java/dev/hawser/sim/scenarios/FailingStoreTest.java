@@ -1,11 +1,16 @@
 package dev.hawser.sim.scenarios;
 
-import static dev.hawser.sim.scenarios.TrimmingTest.assertNothingIsTrimmed;
-import static dev.hawser.sim.scenarios.TrimmingTest.commit;
-import static dev.hawser.sim.scenarios.TrimmingTest.members;
-import static dev.hawser.sim.scenarios.TrimmingTest.objects;
-import static dev.hawser.sim.scenarios.TrimmingTest.trimAll;
-import static dev.hawser.sim.scenarios.TrimmingTest.trimmed;
+import static dev.hawser.sim.scenarios.Archiving.assertNothingIsTrimmed;
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.followers;
+import static dev.hawser.sim.scenarios.Archiving.isFull;
+import static dev.hawser.sim.scenarios.Archiving.keepNothing;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.objects;
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.Archiving.restart;
+import static dev.hawser.sim.scenarios.Archiving.trimAll;
+import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,10 +23,8 @@ import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,32 +42,15 @@ class FailingStoreTest {
 
     /** The script begins with 21 events in the archive, and none trimmed. */
     private static void play(BiConsumer<Stage, Archivist> script) {
-        Stage.play(Shape.plain(6, 3, 1), s -> {
-            Archivist archivist = new Archivist(s.world, s.operator);
-            archivist.setArchive();
-            s.recover();
+        playKeeping((s, archivist) -> {
             archive(s, archivist, 20);
             script.accept(s, archivist);
-            s.world.archive.heal();
         });
     }
 
     private static void archive(Stage s, Archivist archivist, int events) {
         IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
         archivist.flushAll();
-    }
-
-    private static void restart(Stage s, List<Machine> machines) {
-        for (Machine machine : machines) {
-            machine.kill();
-            machine.start();
-            s.recover();
-        }
-    }
-
-    private static void keepNothing(Stage s) {
-        s.world.localRetentionBytes = 1;
-        restart(s, members(s));
     }
 
     private static String first(Stage s, String pattern) {
@@ -169,6 +155,39 @@ class FailingStoreTest {
     /** New members would start from the newest base, and the old ones would then delete their logs. */
     @Test
     void aMoveDoesNotTakeTheLastCopiesOfADamagedVolume() {
+        playWithDamageAfterATrim((s, damaged) -> movesOnlyOnceMended(s, damaged, s.d, s.e, s.nodes.get(5)));
+    }
+
+    /** D has never had the volume, so only the member that leaves can tell. */
+    @Test
+    void norDoMovesOfOneMemberAtATimeUnderANewLeader() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            movesOnlyOnceMended(s, damaged, s.d, s.a, s.e);
+        });
+    }
+
+    @Test
+    void norDoesAMoveThatAddsNobody() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.moveAndWait(s.d, s.a, s.b);
+            movesOnlyOnceMended(s, damaged, s.d);
+        });
+    }
+
+    /** To read back all that the members keep can take hours. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveThatLeavesAMajorityOfTheCopiesReadsNoVolume(boolean leaderLeaves) {
+        playWithDamageAfterATrim((s, _) -> {
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            s.moveAndWait(leaderLeaves ? s.c : s.a, s.b, s.d);
+        });
+    }
+
+    private static void playWithDamageAfterATrim(BiConsumer<Stage, String> script) {
         play((s, archivist) -> {
             s.world.localRetentionBytes = 40 << 10;
             restart(s, members(s));
@@ -178,24 +197,27 @@ class FailingStoreTest {
             }
             archivist.flushAll();
             String damaged = damageNextVolume(s, archivist);
-            List<Machine> added = List.of(s.d, s.e, s.nodes.get(5));
-            s.operator.move(0, added.stream().map(machine -> machine.node).toList());
-            s.never(20 * SECOND, "the move ends", () -> members(s).containsAll(added));
-            objects(s).remove(damaged);
-            s.within(30 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.copyOf(added)));
-            assertTrue(objects(s).containsKey(damaged));
+            script.accept(s, damaged);
         });
+    }
+
+    private static void movesOnlyOnceMended(Stage s, String damaged, Machine... to) {
+        s.operator.move(0, Stage.ids(to));
+        s.never(20 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.of(to)));
+        objects(s).remove(damaged);
+        s.within(30 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.of(to)));
+        assertTrue(objects(s).containsKey(damaged));
     }
 
     @Test
     void aFullMemberKeepsItsCopyOfADamagedVolume() {
         play((s, archivist) -> {
             Machine leader = s.leader(members(s));
-            Machine full = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            Machine full = followers(s).getFirst();
             long sound = s.committed(leader);
             String damaged = damageNextVolume(s, archivist);
             full.disk.setCapacity(full.disk.usedBytes());
-            while (!TrimmingTest.isFull(full)) {
+            while (!isFull(full)) {
                 commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
             archive(s, archivist, 5);
@@ -341,8 +363,7 @@ class FailingStoreTest {
     @Test
     void aMemberThatWaitsForABaseDoesNotWaitForATrim() {
         play((s, _) -> {
-            Machine leader = s.leader(members(s));
-            Machine away = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            Machine away = followers(s).getFirst();
             s.world.localRetentionBytes = 1;
             restart(s, members(s).stream().filter(member -> !member.equals(away)).toList());
             s.run(3 * SECOND);
@@ -364,10 +385,10 @@ class FailingStoreTest {
         play((s, _) -> {
             keepNothing(s);
             Machine leader = s.leader(members(s));
-            Machine full = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            Machine full = followers(s).getFirst();
             trimAll(s, 1);
             full.disk.setCapacity(full.disk.usedBytes());
-            while (!TrimmingTest.isFull(full)) {
+            while (!isFull(full)) {
                 commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
             s.dam(Message.BaseOffer.class, full);

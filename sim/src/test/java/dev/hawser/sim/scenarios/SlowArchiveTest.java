@@ -1,9 +1,9 @@
 package dev.hawser.sim.scenarios;
 
-import static dev.hawser.sim.scenarios.TrimmingTest.commit;
-import static dev.hawser.sim.scenarios.TrimmingTest.members;
-import static dev.hawser.sim.scenarios.TrimmingTest.play;
-import static dev.hawser.sim.scenarios.TrimmingTest.trimAll;
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.play;
+import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;

@@ -1,10 +1,18 @@
 package dev.hawser.sim.scenarios;
 
-import static dev.hawser.sim.scenarios.TrimmingTest.assertNothingIsTrimmed;
+import static dev.hawser.sim.scenarios.Archiving.assertNothingIsTrimmed;
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.followers;
+import static dev.hawser.sim.scenarios.Archiving.keepNothing;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.objects;
+import static dev.hawser.sim.scenarios.Archiving.play;
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.Archiving.trimAll;
+import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -16,8 +24,6 @@ import dev.hawser.api.StreamHead;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.FaultyStore.Fault;
-import dev.hawser.archive.store.FaultyStore;
-import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
@@ -28,14 +34,10 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.sim.world.Shape;
-import dev.hawser.storage.Store;
 import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,63 +45,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises on both sides of a trim, and other systems' public bugs in tiered storage. */
 class TrimmingTest {
-    private static final Shape THREE_OF_SIX = Shape.plain(6, 3, 1);
-
-    /** Every node keeps as little as it may. */
-    static void play(Consumer<Stage> script) {
-        Stage.play(THREE_OF_SIX, s -> {
-            s.world.localRetentionBytes = 1;
-            for (Machine machine : s.nodes) {
-                machine.kill();
-                machine.start();
-                s.recover();
-            }
-            new Archivist(s.world, s.operator).setArchive();
-            s.until("the archive is set", () -> s.nodes.stream().allMatch(node -> node.boot().archive() != null));
-            script.accept(s);
-            s.world.archive.heal();
-        });
-    }
-
-    static List<Machine> members(Stage s) {
-        return s.world.history.configuration(0).voters().stream().map(s.world::machine)
-                .filter(machine -> machine.boot() != null).toList();
-    }
-
-    static long trimmed(Machine machine) {
-        return machine.boot().store().trims().trimmed(0);
-    }
-
-    static Reply.Appended commit(Stage s, Request.Append append) {
-        return s.commit(members(s), append);
-    }
-
     private static Request.Append withId(Stage s, String id, String data) {
         Request.Append any = s.newAppend();
         return new Request.Append(any.key(), any.tenant(), "ids", any.expectedVersion(),
                 List.of(Event.json(id, "", data)));
-    }
-
-    /** Commits some events, and waits until every running member has trimmed them all. */
-    static void trimAll(Stage s, int events) {
-        IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
-        // A certificate can commit together with the last event, and needs no volume of its own.
-        long last = s.world.history.log(0).reversed().stream().map(fact -> fact.entry)
-                .filter(entry -> entry.body() instanceof EventBatch).findFirst().orElseThrow().index();
-        s.within(60 * SECOND, "all is trimmed", () -> members(s).stream().allMatch(member -> trimmed(member) >= last));
-    }
-
-    static void assertNothingIsTrimmed(Stage s, long before) {
-        s.never(15 * SECOND, "a replica trims", () -> members(s).stream().anyMatch(member -> trimmed(member) > before));
     }
 
     /** A cursor past the last certificate would be lost in a restore that lost no event. */
@@ -291,10 +246,7 @@ class TrimmingTest {
     /** Archives some events that no node has trimmed, spoils their first volume, and then lets the nodes trim. */
     private static void playWithSpoiltVolume(BiConsumer<Map<String, byte[]>, String> spoil,
             BiConsumer<Stage, String> script) {
-        Stage.play(THREE_OF_SIX, s -> {
-            Archivist archivist = new Archivist(s.world, s.operator);
-            archivist.setArchive();
-            s.recover();
+        playKeeping((s, archivist) -> {
             IntStream.range(0, 21).forEach(_ -> commit(s, s.newAppend()));
             archivist.flushAll();
             ShardObjects stored = new ShardObjects(s.world.archive, s.world.cluster(), 0);
@@ -303,20 +255,11 @@ class TrimmingTest {
                     (_, _) -> true, bases::addFirst);
             String volume = stored.name(new ObjectId(bases.getFirst().attempt(), 0));
             spoil.accept(objects(s), volume);
-            s.world.localRetentionBytes = 1;
-            for (Machine machine : members(s)) {
-                machine.kill();
-                machine.start();
-                s.recover();
-            }
+            keepNothing(s);
             script.accept(s, volume);
             trimAll(s, 1);
             assertEquals(23, s.read(s.a, null).events().size());
         });
-    }
-
-    static Map<String, byte[]> objects(Stage s) {
-        return ((MemoryStore) s.world.archive.faultless()).objects();
     }
 
     @Test
@@ -367,7 +310,7 @@ class TrimmingTest {
     void aMemberThatIsPastHelpFromTheLogStillMakesAMajority() {
         play(s -> {
             Machine leader = s.leader(members(s));
-            List<Machine> others = members(s).stream().filter(member -> !member.equals(leader)).toList();
+            List<Machine> others = followers(s);
             Machine behind = others.getFirst();
             s.isolate(behind);
             IntStream.range(0, 30).forEach(_ -> s.commit(leader));
@@ -384,7 +327,7 @@ class TrimmingTest {
     void aMemberThatNoBaseCanBeProvedToGetsItsEntriesFromTheArchive() {
         play(s -> {
             Machine leader = s.leader(members(s));
-            List<Machine> others = members(s).stream().filter(member -> !member.equals(leader)).toList();
+            List<Machine> others = followers(s);
             Machine behind = others.getFirst();
             s.isolate(behind);
             IntStream.range(0, 300).forEach(_ -> s.commit(leader));
@@ -407,7 +350,7 @@ class TrimmingTest {
             s.rotate(s.a, s.b, s.c);
             s.recover();
             Machine leader = s.leader(members(s));
-            Machine emptied = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            Machine emptied = followers(s).getFirst();
             s.assertRejected(Rejection.RETIRED_KEY, leader.signer(), emptied, new Message.BaseOffer(0, old));
             emptied.wipe();
             emptied.start();
@@ -416,151 +359,11 @@ class TrimmingTest {
         });
     }
 
-    private static Machine shrinkAFollowersDiskInAnOutage(Stage s, Archivist archivist) {
-        archivist.setArchive();
-        s.recover();
-        s.world.archive.set(Fault.DOWN, 1);
-        Machine leader = s.leader(members(s));
-        Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
-        small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
-        return small;
-    }
-
-    /** The others keep all that they have, so nothing but its full disk makes the leader offer it a base. */
-    @Test
-    void aMemberThatFilledUpAloneEmptiesByItself() {
-        Stage.play(THREE_OF_SIX, s -> {
-            Archivist archivist = new Archivist(s.world, s.operator);
-            Machine small = shrinkAFollowersDiskInAnOutage(s, archivist);
-            Machine leader = s.leader(members(s));
-            for (int more = 20; more > 0; more -= isFull(small) ? 1 : 0) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-            }
-
-            s.world.archive.heal();
-            archivist.flushAll();
-            s.within(120 * SECOND, "it has room, and has caught up",
-                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
-            assertEquals(0, trimmed(leader));
-            small.disk.setCapacity(Long.MAX_VALUE);
-        });
-    }
-
-    /** The archive's backlog may take hours to pass the end of its log. */
-    @Test
-    void aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered() {
-        play(s -> {
-            Machine small = shrinkAFollowersDiskInAnOutage(s, new Archivist(s.world, s.operator));
-            Machine leader = s.leader(members(s));
-            long before = s.committed(leader) + 5;
-            IntStream.range(0, 50).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000)));
-            long first = s.committed(leader);
-            s.dam((_, _, message) -> message instanceof Message.CertifyRequest request
-                    && request.statement().end().index() > first);
-            Stage.Dam seals = s.dam(Message.CertifySeal.class, leader);
-            s.world.archive.heal();
-            s.within(20 * SECOND, "a volume is sealed", () -> !seals.held.isEmpty());
-            while (!isFull(small)) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-            }
-            s.never(3 * SECOND, "it trims", () -> squeeze(List.of(small)) && trimmed(small) > before);
-            commit(s, s.newAppend());
-            long last = s.last(small).index();
-            seals.remove();
-            s.within(20 * SECOND, "it trims", () -> squeeze(List.of(small)) && trimmed(small) > before);
-            assertEquals(last, s.last(small).index());
-            small.cutPower();
-            assertNotNull(small.start());
-            small.disk.setCapacity(Long.MAX_VALUE);
-        });
-    }
-
-    /** Orders go on coming while the archive is down, until the member has no room left even for those. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMemberThatCanWriteNothingEmptiesByItself(boolean restarts) {
-        Stage.play(THREE_OF_SIX, s -> {
-            Archivist archivist = new Archivist(s.world, s.operator);
-            Machine small = shrinkAFollowersDiskInAnOutage(s, archivist);
-            while (!isFull(small)) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-            }
-            for (int order = 0, unwritten = 0; unwritten < 2; order++) {
-                long synced = small.boot().store().synced();
-                s.operator.createTenant("late-" + order, 1, _ -> {});
-                s.run(2 * SECOND);
-                unwritten = small.boot().store().synced() == synced ? unwritten + 1 : 0;
-            }
-            if (restarts) {
-                small.cutPower();
-                assertNotNull(small.start());
-            }
-            commit(s, s.newAppend());
-
-            s.world.archive.heal();
-            archivist.flushAll();
-            s.within(120 * SECOND, "it has room, and has caught up",
-                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
-            small.disk.setCapacity(Long.MAX_VALUE);
-        });
-    }
-
-    @Test
-    void disksThatFilledDuringAnOutageEmptyByThemselves() {
-        play(s -> {
-            trimAll(s, 5);
-            s.world.archive.set(Fault.DOWN, 1);
-            members(s).forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + (600 << 10)));
-            Machine leader = s.leader(members(s));
-            int written = 0;
-            while (s.ask(leader, s.newAppend(Request.Append.ANY_VERSION, 2000)) instanceof Reply.Appended) {
-                written++;
-            }
-            assertTrue(written > 100);
-            s.until("a disk is full", () -> members(s).stream().anyMatch(TrimmingTest::isFull));
-            s.run(5 * SECOND);
-
-            s.world.archive.heal();
-            s.within(120 * SECOND, "every disk has room", () -> members(s).stream().noneMatch(TrimmingTest::isFull));
-            trimAll(s, 5);
-            assertTrue(s.read(leader, null).head() >= written + 11);
-        });
-    }
-
-    /** K13: each volume waits for three timers. Another program takes the room that is given back. */
-    @Test
-    void theBacklogOfFullDisksIsArchivedWithoutPauses() {
-        play(s -> {
-            trimAll(s, 5);
-            s.world.archive.set(Fault.DOWN, 1);
-            IntStream.range(0, 80).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000)));
-            Machine leader = s.leader(members(s));
-            long last = s.committed(leader);
-            s.until("all are full", () -> squeeze(members(s)) && members(s).stream().allMatch(TrimmingTest::isFull));
-            long before = trimmed(leader);
-            s.world.archive.heal();
-            s.within(30 * SECOND, "it trims", () -> squeeze(members(s)) && trimmed(leader) > before);
-            KnownBug.shows("all ten volumes", () -> s.within(5 * SECOND, "all ten volumes are archived",
-                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last));
-            members(s).forEach(member -> member.disk.setCapacity(Long.MAX_VALUE));
-        });
-    }
-
-    /** Keeps their disks full, whatever they give back. */
-    private static boolean squeeze(List<Machine> members) {
-        members.forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + (15 << 10)));
-        return true;
-    }
-
-    static boolean isFull(Machine machine) {
-        return machine.boot().store().health() == Store.Health.FULL;
-    }
-
     @Test
     void k15ANewReplicaOfATrimmedShardWaitsForTheStore() {
         play(s -> {
             trimAll(s, 5);
-            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            s.world.archive.set(Fault.DOWN, 1);
             s.c.wipe();
             s.c.start();
             KnownBug.shows("C has its shard again",

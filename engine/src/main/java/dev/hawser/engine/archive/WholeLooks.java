@@ -13,14 +13,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member that starts from a base does without entries that its leader has not trimmed, and so has not read back. Moves, or disks
- * that fill in turn, would take every copy of them that way. So the leader first takes a {@link LastLook} for it. On the loop.
+ * Moves, or disks that fill in turn, could take every copy of entries that nobody has trimmed, and so nobody has read back. This takes
+ * a {@link LastLook} at all that a replica keeps: before it leaves, or before it offers a full member a base. On the loop.
  */
-final class OfferLooks {
+final class WholeLooks {
     /** The volumes that are certified this soon after a look have just been read by their signers. */
     private static final long GOOD_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** A look that nobody has asked about for this long is no longer near the time of an offer. */
+    /** A look that nobody has asked about for this long is no longer near the time of its use. */
     private static final long KEPT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private static final class Progress {
@@ -38,7 +38,7 @@ final class OfferLooks {
     private final Lane lane;
     private final Map<Integer, Progress> byShard = new HashMap<>();
 
-    OfferLooks(ShardSet set, Rewriter rewriter, Lane lane) {
+    WholeLooks(ShardSet set, Rewriter rewriter, Lane lane) {
         this.set = set;
         loop = set.loop;
         this.rewriter = rewriter;
@@ -46,7 +46,7 @@ final class OfferLooks {
     }
 
     /** Whether all that is certified has lately been read back. It starts a look if not, so ask again. */
-    boolean allowOffer(HostedShard shard) {
+    boolean hasPassed(HostedShard shard) {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (newest == null || newest.through() <= loop.store.trims().trimmed(shard.id)) {
             return true;
@@ -90,7 +90,7 @@ final class OfferLooks {
         public @Nullable Boolean get() {
             if (look == null) {
                 ShardObjects objects = set.histories.objects(newest.certificate().statement().shard());
-                look = LastLook.beforeOffer(loop.store, objects, newest, seen);
+                look = LastLook.ofAllKept(loop.store, objects, newest, seen);
             }
             return look.step() ? true : null;
         }
