@@ -8,9 +8,10 @@
 - **Rejected.** Remembering bases in memory fails after a restart. Certifying a second chain from an earlier base needs a new level, and would look like a fork to a restore.
 - **What a second tester broke.** After a move, no member could cut a lost volume again. Its last stretches were single records, and copies keep only the seal at a run's end. A volume's
   last records are now joined into one run, whose seal its base keeps (`Stretches`). That also ended the guessing of forms.
-- **What is left.** The alarm stands until the objects are put back, if no member has both the entries and these:
-  - the names: the newest base is lost, and an earlier build wrote it or a bad upload had spoilt its usual name;
-  - the seals: every member has been replaced since the cut, and the base is lost too or an earlier build cut the volume.
-    `newMembersWriteAgainAVolumeThatIsLostWithItsBase` shows that, and is expected to fail. A fix would have the certificate carry the seal and the name, which changes a signed format.
-- **Tests.** `FailingStoreTest`: `archivingGoesOnAfterTheStoreHasLostItsLastWrites`, `newMembersWriteAgainAVolumeThatWasCutBeforeTheirTime` and `theHeadsOfATrimmedShardAreWrittenAgain`.
-- **Cost.** The leader hashes each volume once more. The format is unchanged.
+- **The remainder.** With the base lost too, no new member had that seal. We had thought that the certificate must carry it. Instead, a volume that is not full now ends at a
+  control entry, whose seal every replica keeps. The leader writes one that changes nothing if need be, which earlier releases take. So no format or level changed.
+  The test still failed until `Stretches` used the store's length of a run, which is 4 in the simulator.
+- **What is left.** The alarm stands until the objects are put back, if they are lost with their base and no member has the names or the seal:
+  an earlier release wrote them, or the base is the newest and a bad upload had spoilt its usual name.
+- **Tests.** `FailingStoreTest`: `archivingGoesOnAfterTheStoreHasLostItsLastWrites`, `newMembersWriteAgainAVolumeThatWasCutBeforeTheirTime`, `newMembersWriteAgainAVolumeThatIsLostWithItsBase` and `theHeadsOfATrimmedShardAreWrittenAgain`.
+- **Cost.** The leader hashes each volume once more, and commits one more control entry for most volumes. The format is unchanged.

@@ -8,7 +8,7 @@
   relies on it. No cached page counts, and a trim covers 16 volumes at most, so it follows soon after the reading. Any work that misses an object, the scrub included, starts a
   [rewrite](h10-store-loses-its-last-writes.md).
 - **The same mistake elsewhere.** A member that starts from the newest base does without entries that nobody has trimmed. A move to new members, or disks that filled in turn, took
-  every copy of a damaged volume that way. The leader now reads back what it still holds before such an offer (`OfferLooks`), unless the shard is short of copies.
+  every copy of a damaged volume that way. The leader now reads back what it still holds before it offers a full member a base, and [a member before it leaves](move-waits-for-days-of-log.md), unless the shard is short of copies.
 - **What a second tester broke.** The first fix read only what reads need. An older volume's base and its merged-away tables could be lost, and a restore was then refused without
   `--quick`. Those are read too (`whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim`).
   A sample that could never be read also stopped its node's other samples (`aSampleThatNeverReadsStopsNoOther`).
@@ -17,5 +17,4 @@
 - **Tests.** `FailingStoreTest.oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain`, `whatIsLostIsWrittenAgainThoughNoTrimIsDue`,
   `aMoveDoesNotTakeTheLastCopiesOfADamagedVolume` and `aFullMemberKeepsItsCopyOfADamagedVolume`; planted as `trim-after-a-sample`.
 - **Cost.** Each replica downloads and hashes each volume once more, or twice if it trims it in parts, and each table once or twice. This was not timed. If a volume is lost after every
-  member has trimmed a part of it, they keep the rest, and trim that shard no further until it is put back. A trimmed shard's move first downloads the archived log that
-  its leader keeps, three days of it by default, so it is no longer quick for a busy shard.
+  member has trimmed a part of it, they keep the rest, and trim that shard no further until it is put back.

@@ -49,6 +49,8 @@ final class Leader implements Role {
     private @Nullable ArchiveCertificate archived;
     private @Nullable ArchiveCertificate certified;
     private long lastControlIndex;
+    /** A control entry is wanted at or after this index. */
+    private long markFrom;
     /** These work on timers, so that an entry never has to load them. */
     private final StepDown stepDown;
     final HandOver handOver;
@@ -106,7 +108,7 @@ final class Leader implements Role {
                             proof.votes())
                     : schedule.next();
             boolean changes = opening || !configuration.equals(log.configuration());
-            if (takeCertificate() || changes) {
+            if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
                 if (head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
@@ -118,6 +120,11 @@ final class Leader implements Role {
 
     void certify(ArchiveCertificate certificate) {
         certified = certificate;
+        reviewConfiguration();
+    }
+
+    void mark(long index) {
+        markFrom = index;
         reviewConfiguration();
     }
 

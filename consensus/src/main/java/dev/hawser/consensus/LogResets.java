@@ -69,9 +69,14 @@ public final class LogResets {
         return mine == null ? end.index() > log.lastIndex() : !mine.equals(end);
     }
 
-    /** Any entries after the base's end are not of the committed chain, so nothing that is given up can be needed. */
-    public static void startFrom(Replica replica, Base base) {
+    /**
+     * Any entries after the base's end are not of the committed chain, so nothing that is given up can be needed.
+     *
+     * @param store gives the store its base, after which the old entries can no longer be looked up
+     */
+    public static void startFrom(Replica replica, Base base, Runnable store) {
         Invariant.check(mayStartFrom(replica, base.end()), "a base takes the place only of a log that lacks its end");
+        store.run();
         RaftLog log = replica.log;
         Configuration before = log.committedConfiguration();
         log.startFrom(base);

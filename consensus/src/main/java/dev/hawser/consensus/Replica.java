@@ -428,6 +428,13 @@ public final class Replica {
         }
     }
 
+    /** Has a leader write a control entry, if only one that changes nothing, unless it has one from this index on. */
+    public void mark(long index) {
+        if (role instanceof Leader leading) {
+            leading.mark(index);
+        }
+    }
+
     /** Runs the task once this replica has committed everything committed anywhere before this call, or never. */
     public void afterQuorumRead(Runnable task) {
         if (reads == null) {

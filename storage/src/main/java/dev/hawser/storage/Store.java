@@ -177,6 +177,9 @@ public interface Store extends StoreReads, AutoCloseable {
     @Nullable
     Run copy(int shard, long from);
 
+    /** Copied runs end at multiples of this. */
+    int runEntries();
+
     /** The first and last index of the stored run that holds an entry, or null if there is none. It reads no log. */
     @Nullable
     Span span(int shard, long index);

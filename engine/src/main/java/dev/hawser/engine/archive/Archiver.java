@@ -228,9 +228,27 @@ public final class Archiver {
             lookOn(shard, backlog);
         } else if (isDue(shard, backlog, newest) && backlog.proposal == null
                 && proposals < MOST_PROPOSALS && trimming.mayCut(shard)) {
-            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest,
-                    shard.committed(), volumeBytes(), backlog.nameIsSpoilt));
+            cutOrMark(shard, backlog, objects, newest);
         }
+    }
+
+    /** A volume ends by its size, or at a control entry. Every replica keeps the seal there, and so can cut it again. */
+    private void cutOrMark(HostedShard shard, Unarchived backlog, ShardObjects objects,
+            @Nullable ArchiveCertificate newest) {
+        backlog.dueThrough = backlog.dueThrough > through(newest) ? backlog.dueThrough : shard.committed();
+        long control = shard.replica.log().committedControlIndex();
+        if (control >= backlog.dueThrough) {
+            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest, control,
+                    volumeBytes(), backlog.nameIsSpoilt));
+        } else {
+            shard.replica.mark(backlog.dueThrough);
+            takeTurnAfterNextEntry(shard);
+        }
+    }
+
+    private void takeTurnAfterNextEntry(HostedShard shard) {
+        shard.awaitCommit(shard.replica.log().last().index() + 1, loop.now() + RETRY_NANOS, () -> takeTurn(shard.id),
+                () -> {});
     }
 
     private static long through(@Nullable ArchiveCertificate certificate) {
@@ -411,14 +429,14 @@ public final class Archiver {
             return false;
         }
         shard.replica.certify(new ArchiveCertificate(statement, List.copyOf(proposal.seals.values())));
-        shard.awaitCommit(shard.replica.log().last().index() + 1, loop.now() + RETRY_NANOS, () -> takeTurn(shard.id),
-                () -> {});
+        takeTurnAfterNextEntry(shard);
         return true;
     }
 
     public ArchiveReport report() {
+        // A new leader does not know the lag until it has looked.
         return new ArchiveReport(shards.histories.health.trouble(), publisher.version(),
-                shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && led.containsKey(shard.id))
+                shards.all().stream().filter(shard -> led.containsKey(shard.id) && backlog(shard).look.after() >= 0)
                         .map(shard -> report(shard, backlog(shard))).toList());
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a replica's log as the stretches of a volume. Each ends where every replica keeps a seal, or where the volume ends, whose
+ * Reads a replica's log as the stretches of a volume. Each ends where every replica keeps a seal, or where an earlier release's volume ends, whose
  * seal its base keeps. So any member can cut the same volume again, even one that was sent its entries as runs.
  *
  * @param last the volume's last index, or the greatest that it may have
@@ -29,7 +29,7 @@ record Stretches(Store store, Hash cluster, int shard, long last, @Nullable Seal
         if (run != null && run.end().index() <= last && isWhole(run) && run.isSound()) {
             return run;
         }
-        long most = Math.min(last, Math.ceilDiv(first, Run.MAX_ENTRIES) * Run.MAX_ENTRIES);
+        long most = Math.min(last, Math.ceilDiv(first, store.runEntries()) * store.runEntries());
         SealedBatch joined = record(first);
         if (joined == null || !fitsRun(joined)) {
             return joined;
@@ -47,7 +47,7 @@ record Stretches(Store store, Hash cluster, int shard, long last, @Nullable Seal
     /** The store joins a run's records only once all of it has committed. */
     private boolean isWhole(Run run) {
         Store.Span record = store.span(shard, run.firstIndex());
-        return run.end().index() % Run.MAX_ENTRIES == 0 || (record != null && record.last() < run.end().index());
+        return run.end().index() % store.runEntries() == 0 || (record != null && record.last() < run.end().index());
     }
 
     /** Each form that a range of entries may have been cut in. Earlier builds joined fewer records. */

@@ -117,8 +117,7 @@ final class Trimmer {
             fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), keptNow(shard),
                     base -> {
                         if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
-                            rebase(new StoredBase(certificate, base, end));
-                            LogResets.startFrom(replica, base);
+                            LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
                         }
                     });
         }

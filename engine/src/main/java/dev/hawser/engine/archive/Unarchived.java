@@ -61,6 +61,8 @@ final class Unarchived {
     boolean hasListed;
     /** If there were any, the index that was then archived. Otherwise -1. */
     long overtakenAt = -1;
+    /** What was committed when a volume fell due. Volumes go on to a control entry from there on. */
+    long dueThrough;
     boolean isLooking;
     /** Whether an upload since the newest certificate has not read back. */
     boolean nameIsSpoilt;

@@ -10,6 +10,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,23 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
         Stretches log = new Stretches(loop.store, loop.cluster(), objects.shard(), committed, null);
         while (next <= committed && filling.weight() < until) {
-            Stretch stretch = log.from(next);
-            if (stretch == null) {
-                throw new DamagedException(objects.shard(), 0); // The replica has been dropped.
+            long term = add(log);
+            // A member may have a run that goes on past the term's end. It could neither cut that at a base, nor start from it.
+            Store.Slot after = next <= committed ? loop.store.slot(objects.shard(), next) : null;
+            if (after != null && after.position().term() > term) {
+                add(log);
             }
-            filling.add(stretch);
-            next = stretch.end().index() + 1;
         }
+    }
+
+    /** Returns the term of the stretch that it has added. */
+    private long add(Stretches log) {
+        Stretch stretch = log.from(next);
+        if (stretch == null) {
+            throw new DamagedException(objects.shard(), 0); // The replica has been dropped.
+        }
+        filling.add(stretch);
+        next = stretch.end().index() + 1;
+        return stretch.end().term();
     }
 }

@@ -139,6 +139,11 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public int runEntries() {
+        return store.runEntries();
+    }
+
+    @Override
     public @Nullable Span span(int shard, long index) {
         return store.span(shard, index);
     }

@@ -23,8 +23,8 @@ import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.testkit.KnownBug;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -112,7 +112,7 @@ class FailingStoreTest {
         });
     }
 
-    /** H10: only the base and the first members had the seal on the volume's last entry. */
+    /** The last event is inside a run, so only the first members have its seal. */
     @Test
     void newMembersWriteAgainAVolumeThatIsLostWithItsBase() {
         play((s, archivist) -> {
@@ -132,9 +132,8 @@ class FailingStoreTest {
             archivist.flushAll();
             objects(s).keySet().removeAll(lost.keySet());
             keepNothing(s);
-            KnownBug.shows("written again", () -> s.within(30 * SECOND, "it is written again",
-                    () -> objects(s).keySet().containsAll(lost.keySet())));
-            lost.forEach(objects(s)::putIfAbsent);
+            s.within(30 * SECOND, "it is written again", () -> objects(s).keySet().containsAll(lost.keySet()));
+            lost.forEach((name, bytes) -> assertArrayEquals(bytes, objects(s).get(name), name));
         });
     }
 
@@ -344,6 +343,22 @@ class FailingStoreTest {
             s.world.archive.heal();
             archivist.flushAll();
             assertEquals(0, report(s, s.leader(members(s))).shards().getFirst().waitingMillis());
+        });
+    }
+
+    @Test
+    void aNewLeaderReportsNoLagUntilItKnowsIt() {
+        play((s, _) -> {
+            s.world.archive.set(Fault.DOWN, 1);
+            commit(s, s.newAppend());
+            s.leader(members(s)).kill();
+            Machine leader = s.leader(members(s));
+            List<ArchiveReport.Shard> shards = List.of();
+            for (int asked = 0; shards.isEmpty() && asked < 100; asked++) {
+                s.run(SECOND / 10);
+                shards = report(s, leader).shards();
+            }
+            assertTrue(shards.getFirst().waitingBytes() > 0, shards::toString);
         });
     }
 

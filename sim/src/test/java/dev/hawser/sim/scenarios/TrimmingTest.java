@@ -10,7 +10,6 @@ import static dev.hawser.sim.scenarios.Archiving.play;
 import static dev.hawser.sim.scenarios.Archiving.playKeeping;
 import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
-import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -118,11 +117,13 @@ class TrimmingTest {
     void aCertificateWhoseAcksAreLostStaysGood() {
         play(s -> {
             trimAll(s, 5);
-            String token = commit(s, s.newAppend()).token();
-            s.run(100 * MILLI);
             Machine leader = s.leader(members(s));
+            Stage.Dam seals = s.dam(Message.CertifySeal.class, leader);
+            String token = commit(s, s.newAppend()).token();
             long before = s.committed(leader);
+            s.until("a volume is sealed", () -> !seals.held.isEmpty());
             Stage.Dam acks = s.dam(Message.Ack.class, leader);
+            seals.release();
             s.within(20 * SECOND, "the others commit a certificate",
                     () -> members(s).stream()
                             .anyMatch(member -> s.replica(member).log().archived().through() >= before));

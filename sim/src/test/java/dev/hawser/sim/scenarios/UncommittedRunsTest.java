@@ -1,5 +1,7 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.scenarios.Archiving.restart;
+import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static dev.hawser.sim.world.Scheduler.MILLI;
@@ -12,6 +14,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.Store;
@@ -62,13 +65,23 @@ class UncommittedRunsTest {
 
     /** B is given a whole run and the others its first two entries. One of them then leads. Returns the index of the cut. */
     private static long divideARun(Stage s) {
+        long cut = divideARun(s, 200);
+        s.commit(s.c, s.d, s.e);
+        s.run(3 * SECOND);
+        assertEquals(cut + 2, s.last(s.b).index());
+        return cut;
+    }
+
+    /** The same with events of this size, and with no event after them. */
+    private static long divideARun(Stage s, int bytes) {
         do {
             s.commit(s.a, s.b, s.c, s.d, s.e);
             s.run(20 * MILLI);
         } while (s.last(s.a).index() % 4 != 0);
         long first = s.last(s.a).index() + 1;
         long term = s.replica(s.a).term();
-        Stage.Dam dam = proposeUnheard(s, Stream.generate(s::newAppend).limit(4).toList());
+        Stage.Dam dam = proposeUnheard(s,
+                Stream.generate(() -> s.newAppend(Request.Append.ANY_VERSION, bytes)).limit(4).toList());
         Store store = s.a.boot().store();
         Run run = store.copy(0, first);
         Message firstTwo = new Message.Append(0, term, List.of(store.run(0, first), store.run(0, first + 1)));
@@ -77,8 +90,7 @@ class UncommittedRunsTest {
         s.deliver(s.a, s.b, new Message.Copy(0, term, run));
         List.of(s.c, s.d, s.e).forEach(other -> s.deliver(s.a, other, firstTwo));
         dam.remove();
-        s.commit(s.c, s.d, s.e);
-        s.run(3 * SECOND);
+        s.leader(List.of(s.c, s.d, s.e));
         assertEquals(run.end(), s.last(s.b));
         return first + 1;
     }
@@ -152,6 +164,21 @@ class UncommittedRunsTest {
                 assertTrue(s.last(s.b).index() >= cut);
             }
             dam.remove();
+        });
+    }
+
+    /** A volume is full at the cut. B needs the run's first entries again, or a base past them, and no event makes another due. */
+    @Test
+    void aMemberGoesOnThoughThePartThatIsKeptHasBeenTrimmed() {
+        Stage.play(s -> {
+            s.world.localRetentionBytes = 1;
+            restart(s, s.nodes);
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            long cut = divideARun(s, 10_000);
+            new Archivist(s.world, s.operator).setArchive();
+            s.until("the others trim it", () -> Stream.of(s.c, s.d, s.e).allMatch(each -> trimmed(each) >= cut));
+            s.network.heal();
+            s.until("B catches up", () -> s.last(s.b).equals(s.last(s.c)));
         });
     }
 }

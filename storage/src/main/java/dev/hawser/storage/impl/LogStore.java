@@ -331,6 +331,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public int runEntries() {
+        return runs.runEntries;
+    }
+
+    @Override
     public @Nullable Span span(int shard, long index) {
         return reader.span(shard, index);
     }

@@ -29,7 +29,7 @@ final class RunReader {
     private final Catalog catalog;
     private final StoreReader reader;
     private final LogReader log;
-    private final int runEntries;
+    final int runEntries;
 
     RunReader(Catalog catalog, StoreReader reader, LogReader log, int runEntries) {
         this.catalog = catalog;
