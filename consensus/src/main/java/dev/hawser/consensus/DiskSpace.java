@@ -20,6 +20,11 @@ public final class DiskSpace {
         return replica.shard == Shards.DIRECTORY || !replica.host.peers().diskFull(node);
     }
 
+    /** With no room to spare, a member's base would wait behind them. It is offered those that the others commit. */
+    static boolean leavesCertificates(Replica replica) {
+        return !replica.host.canAppend() && !replica.host.hasSpareRoom() && allowsCommits(replica);
+    }
+
     /**
      * A full member leaves entries to the others. If they are too few, the leader proposes no more, and it takes what is
      * already under way: otherwise those appends would stay unknown, and the next leader could not commit its first entry.

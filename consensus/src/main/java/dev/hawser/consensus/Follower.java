@@ -67,7 +67,8 @@ final class Follower implements Role {
             return rejection;
         }
         boolean free = fresh.isEmpty() || TailBudget.isFree(log, fresh);
-        if (!admits(fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch), free)) {
+        if (!admits(fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch)
+                || (DiskSpace.leavesCertificates(replica) && onlyCertify(fresh)), free)) {
             return null;
         } else if (fresh.isEmpty()) {
             replica.ackSoon();
@@ -92,6 +93,14 @@ final class Follower implements Role {
             askAcks();
         }
         return null;
+    }
+
+    /** Whether these change neither the term nor the members, so that only the archive needs them. */
+    private boolean onlyCertify(List<SealedBatch> batches) {
+        return !batches.isEmpty() && batches.stream()
+                .allMatch(batch -> batch.first().body() instanceof ControlEntry control
+                        && batch.first().term() == log.lastTerm()
+                        && control.configuration().equals(log.configuration()));
     }
 
     /** The sender may hold in one batch what this replica took one by one, and so start inside what it has. */

@@ -25,6 +25,12 @@ public interface Trims {
 
     long logBytes();
 
+    /** Whether the log may use the room that is kept for getting entries archived, once it has no other. */
+    void openArchiveReserve(boolean open);
+
+    /** Whether a copy of this size would leave the room that the log needs. */
+    boolean hasRoomToKeep(long bytes) throws IOException;
+
     /** Durably stores a copy of an archived object, in place of any other. The caller checks it whenever it reads it. */
     void keep(int shard, ObjectId object, byte[] bytes) throws IOException;
 

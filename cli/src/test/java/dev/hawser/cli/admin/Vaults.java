@@ -18,7 +18,7 @@ final class Vaults {
     private Vaults() {}
 
     /** Of so many machines, in this folder. */
-    private static Path inventory(Path dir, int machines) throws IOException {
+    static Path inventory(Path dir, int machines) throws IOException {
         int base = Ports.freeBase(machines);
         return Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, machines)
                 .mapToObj(n -> "127.0.0.1,zone-" + n + "," + (base + n * Ports.PER_NODE) + "\n")

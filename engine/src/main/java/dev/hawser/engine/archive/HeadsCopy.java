@@ -11,7 +11,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sees to it that this disk has a sound copy of a base's heads, an object at a time. */
+/**
+ * Sees to it that this disk has a sound copy of a base's heads, an object at a time. What does not fit is left in the archive, where
+ * readers then find it, since only that base can make room.
+ */
 final class HeadsCopy implements Supplier<@Nullable Base> {
     private final Histories histories;
     private final Trims trims;
@@ -19,6 +22,7 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
     private final Set<PageRef> alreadyKept;
     private final ArrayDeque<PageRef> left = new ArrayDeque<>();
     private @Nullable Base base;
+    private boolean isWhole = true;
 
     HeadsCopy(Histories histories, Trims trims, Supplier<@Nullable Base> source, Set<PageRef> alreadyKept) {
         this.histories = histories;
@@ -41,13 +45,22 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
         return left.isEmpty() ? base : null;
     }
 
+    boolean isWhole() {
+        return isWhole;
+    }
+
     private void copy(int shard, PageRef object) {
         try {
-            if (!isKept(shard, object)) {
-                byte[] bytes = histories.objects(shard).page(object);
-                // A trim and an offer may copy the same object at once.
-                synchronized (histories) {
+            if (isKept(shard, object)) {
+                return;
+            }
+            byte[] bytes = histories.objects(shard).page(object);
+            // A trim and an offer may copy the same object at once.
+            synchronized (histories) {
+                if (trims.hasRoomToKeep(bytes.length)) {
                     trims.keep(shard, object.object(), bytes);
+                } else {
+                    isWhole = false;
                 }
             }
         } catch (IOException e) {

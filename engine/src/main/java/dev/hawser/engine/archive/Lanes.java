@@ -18,6 +18,7 @@ final class Lanes {
     final Lane wholeLooks;
     final Lane rewrites;
     final Lane scrubs;
+    final Lane reserve;
 
     Lanes(ShardSet set) {
         offers = new Lane(set, 4);
@@ -29,9 +30,11 @@ final class Lanes {
         wholeLooks = new Lane(set, 4);
         rewrites = new Lane(set, 1);
         scrubs = new Lane(set, 1);
+        reserve = new Lane(set, 1);
     }
 
     void eachSecond() {
-        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs).forEach(Lane::tick);
+        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs, reserve)
+                .forEach(Lane::tick);
     }
 }

@@ -12,6 +12,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -86,20 +87,20 @@ final class Trimmer {
             return;
         }
         Preparation preparation = new Preparation(shard.id, new Certified(certificate, shard.committed()), through);
-        Supplier<@Nullable Base> job = rewriter.watching(shard.id,
-                new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard)), preparation.seen::place);
-        start(lanes.trims, held != null, shard, job, base -> {
-            trimming.remove(shard.id);
-            if (base == null) {
-                retryAt.put(shard.id, loop.now() + RETRY_NANOS);
-                return;
-            }
-            LogPosition trimmed = log.position(preparation.through());
-            if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
-                    && base.end().index() <= shard.committed() && log.holds(base.end())) {
-                rebase(new StoredBase(certificate, base, trimmed));
-            }
-        });
+        HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard));
+        start(lanes.trims, held != null, shard, copy, rewriter.watching(shard.id, copy, preparation.seen::place),
+                base -> {
+                    trimming.remove(shard.id);
+                    if (base == null) {
+                        retryAt.put(shard.id, loop.now() + RETRY_NANOS);
+                        return;
+                    }
+                    LogPosition trimmed = log.position(preparation.through());
+                    if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
+                            && base.end().index() <= shard.committed() && log.holds(base.end())) {
+                        rebase(new StoredBase(certificate, base, trimmed));
+                    }
+                });
     }
 
     /**
@@ -140,14 +141,14 @@ final class Trimmer {
     /** Runs {@code then} once the base has been read, and its heads are on this disk. It waits for no trim. */
     private void fetch(HostedShard shard, Supplier<@Nullable Base> source, Set<PageRef> kept, Consumer<Base> then) {
         if (fetching.add(shard.id)) {
+            HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), source, kept);
             // Once no trim keeps a sweep waiting, fetches that follow one another must not do so.
-            start(lanes.offers, held != null && lanes.trims.isIdle(), shard,
-                    new HeadsCopy(set.histories, loop.store.trims(), source, kept), base -> {
-                        fetching.remove(shard.id);
-                        if (base != null) {
-                            then.accept(base);
-                        }
-                    });
+            start(lanes.offers, held != null && lanes.trims.isIdle(), shard, copy, copy, base -> {
+                fetching.remove(shard.id);
+                if (base != null) {
+                    then.accept(base);
+                }
+            });
         }
     }
 
@@ -186,11 +187,14 @@ final class Trimmer {
     }
 
     /** All that is stored must be archived in the end, as it must be indexed, so it has the same urgency. */
-    private void start(Lane lane, boolean afterSweep, HostedShard shard, Supplier<@Nullable Base> job,
+    private void start(Lane lane, boolean afterSweep, HostedShard shard, HeadsCopy copy, Supplier<@Nullable Base> job,
             Consumer<@Nullable Base> then) {
         Runnable begin = () -> lane.<Base>run(shard.id, Urgency.INDEX, job, () -> !shard.isDropped(), base -> {
             sweepDue = true;
             then.accept(base);
+            if (!copy.isWhole()) {
+                set.histories.damagedHeads.add(shard.id);
+            }
             sweepWhenIdle();
         });
         if (held != null && afterSweep) {
@@ -239,7 +243,7 @@ final class Trimmer {
             StoredBase stored = loop.store.trims().base(id);
             if (shard == null || stored == null) {
                 set.histories.damagedHeads.remove(id);
-            } else {
+            } else if (loop.store.health() == Store.Health.OK) {
                 fetch(shard, stored::base, Set.of(),
                         _ -> set.histories.damagedHeads.remove(id));
             }

@@ -35,6 +35,7 @@ final class Trimming {
     private final WholeLooks looks;
     private final BaseOffers offers;
     final Leavers leavers;
+    private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
     /** By shard, the certificate under which there was last nothing more to trim. */
@@ -50,6 +51,7 @@ final class Trimming {
         looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
         offers = new BaseOffers(set, proofs, looks);
         leavers = new Leavers(set, looks);
+        reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, leavers::mayGo);
         set.repairs.tell(this::onDamage);
     }
@@ -95,6 +97,7 @@ final class Trimming {
     void eachSecond() {
         looks.eachSecond();
         leavers.eachSecond();
+        reserve.eachSecond();
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.
             set.all().stream().filter(shard -> shard.replica.leads())

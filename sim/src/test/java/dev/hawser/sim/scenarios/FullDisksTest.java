@@ -23,7 +23,6 @@ import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,39 +31,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Full disks empty by themselves once the archive has their entries. Nothing is lost meanwhile. */
 class FullDisksTest {
     @Test
-    void k14AMemberWhoseLastReserveCannotHoldTheHeadsStaysFull() {
-        playOutage(1, 600, true, FullDisksTest::staysFull);
+    void aMemberWhoseLastReserveCannotHoldTheHeadsEmptiesByItself() {
+        playOutage(1, 600, true);
     }
 
-    /** It takes in the certificates' entries, which it cannot write, and its base must wait behind them. */
+    /** If it took the certificates' entries, which it cannot write, its base would wait behind them. */
     @Test
-    void k14AMemberWhoseLastReserveCannotHoldItsQueuedEntriesStaysFull() {
-        playOutage(1, 1, false, FullDisksTest::staysFull);
+    void aMemberThatHasEveryEventEmptiesByItself() {
+        playOutage(1, 1, false);
     }
 
-    /** The certificate that would let them trim cannot commit. */
-    @Test
-    void k14AMajorityThatCanWriteNothingBeforeItIsArchivedStaysFull() {
-        playOutage(2, 1, false, FullDisksTest::staysFull);
+    /** The certificate that lets them trim needs an election and a commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aMajorityThatCanWriteNothingBeforeItIsArchivedEmptiesByItself(int filling) {
+        playOutage(filling, 1, false);
     }
 
     @Test
     void aMinorityThatHasLittleToWriteEmptiesByItself() {
-        playOutage(1, 1, true, FullDisksTest::awaitRoom);
-    }
-
-    private static void staysFull(Stage s, List<Machine> full) {
-        KnownBug.shows("a full disk has room", () -> awaitRoom(s, full));
-    }
-
-    private static void awaitRoom(Stage s, List<Machine> full) {
-        s.within(60 * SECOND, "a full disk has room", () -> !full.stream().allMatch(Archiving::isFull));
+        playOutage(1, 1, true);
     }
 
     /** While the archive is down, some of three members fill up until they have no room even for orders. */
-    private static void playOutage(int filling, int streams, boolean fallsBehind,
-            BiConsumer<Stage, List<Machine>> afterwards) {
-        Stage.play(1, Archiving.THREE_OF_SIX, s -> {
+    private static void playOutage(int filling, int streams, boolean fallsBehind) {
+        Stage.play(Archiving.THREE_OF_SIX, s -> {
             new Archivist(s.world, s.operator).setArchive();
             s.recover();
             s.world.archive.set(Fault.DOWN, 1);
@@ -74,7 +65,7 @@ class FullDisksTest {
                         any.events()));
             }
             Reply.Appended x = commit(s, s.newAppend());
-            List<Machine> full = followers(s).subList(0, filling);
+            List<Machine> full = filling == 3 ? members(s) : followers(s).subList(0, filling);
             full.forEach(each -> each.disk.setCapacity(each.disk.usedBytes()));
             for (int order = 0, unwritten = 0; unwritten < 2; order++) {
                 List<Long> before = synced(full);
@@ -87,7 +78,7 @@ class FullDisksTest {
             }
 
             s.world.archive.heal();
-            afterwards.accept(s, full);
+            s.within(60 * SECOND, "the full disks have room", () -> full.stream().noneMatch(Archiving::isFull));
             full.forEach(each -> each.disk.setCapacity(Long.MAX_VALUE));
             for (Machine each : full) {
                 assertEquals(x.version(), s.read(each, x.token()).head());

@@ -14,6 +14,9 @@ public final class DiskState {
     private final Ballast ballast;
     /** Only for work that gives space back, so that a disk on which the log can write nothing still gets out. */
     private final Ballast lastBallast;
+    /** For the elections and certificates that such work waits for. */
+    private final Ballast archiveBallast;
+    private volatile boolean archiveBallastIsOpen;
     private volatile @Nullable Failure failure;
     private volatile boolean shortOfSpace;
     private volatile boolean roomWanted;
@@ -26,6 +29,7 @@ public final class DiskState {
         this.onChange = onChange;
         ballast = new Ballast(disk, "reserve", reserveBytes / 4);
         lastBallast = new Ballast(disk, "last-reserve", reserveBytes / 2);
+        archiveBallast = new Ballast(disk, "archive-reserve", reserveBytes / 4);
     }
 
     public boolean hasFailed() {
@@ -94,6 +98,10 @@ public final class DiskState {
         roomWanted = true;
     }
 
+    public void openArchiveBallast(boolean open) {
+        archiveBallastIsOpen = open;
+    }
+
     // Only the log's writer calls the rest.
 
     public void wrote(long bytes) throws IOException {
@@ -111,7 +119,7 @@ public final class DiskState {
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
         spareBytes = free - lastBallast.releasedBytes() + ballast.heldBytes() - ballast.wholeBytes() / 2;
-        long toRefill = ballast.missingBytes() + lastBallast.missingBytes();
+        long toRefill = ballast.missingBytes() + lastBallast.missingBytes() + archiveBallast.missingBytes();
         setShortOfSpace(free < reserveBytes + (shortOfSpace ? Math.max(reserveBytes, toRefill) : 0) || !refill());
     }
 
@@ -120,6 +128,7 @@ public final class DiskState {
         try {
             lastBallast.refill();
             ballast.refill();
+            archiveBallast.refill();
             return true;
         } catch (Disk.FullException e) {
             return false;
@@ -141,7 +150,8 @@ public final class DiskState {
     public boolean ranOutOfSpace(boolean freesRoom) throws IOException {
         spareBytes = ballast.heldBytes() - ballast.wholeBytes() / 2;
         setShortOfSpace(true);
-        return ballast.releaseSlice() || ballast.releaseFile() || (freesRoom && lastBallast.releaseSlice());
+        return ballast.releaseSlice() || ballast.releaseFile()
+                || (archiveBallastIsOpen && archiveBallast.releaseSlice()) || (freesRoom && lastBallast.releaseSlice());
     }
 
     private void setShortOfSpace(boolean value) {

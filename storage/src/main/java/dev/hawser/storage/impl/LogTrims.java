@@ -88,6 +88,16 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     }
 
     @Override
+    public void openArchiveReserve(boolean open) {
+        state.openArchiveBallast(open);
+    }
+
+    @Override
+    public boolean hasRoomToKeep(long bytes) throws IOException {
+        return state.hasRoomFor(bytes);
+    }
+
+    @Override
     public void keep(int shard, ObjectId object, byte[] bytes) throws IOException {
         try {
             WholeFiles.replace(disk, name(shard, object), bytes);
