@@ -51,6 +51,11 @@ public final class Archiver {
      */
     private static final long ASK_ALL_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long ASK_ALL_FOR_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /**
+     * While full disks stop a shard, a member's seal also says that it has room for the certificate. One that gives none gets this
+     * long to trim and compact under the last, or a backlog would use up all its reserves.
+     */
+    private static final long TRIM_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** Then the store may have lost the objects, so they are made again. It doubles each time. */
     private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MOST_DOUBLINGS = 8;
@@ -83,7 +88,7 @@ public final class Archiver {
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
         scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
         trimming = new Trimming(shards, proofs, publisher, rewriter, lanes);
-        cosigner = new Cosigner(shards, proofs, lanes.checks, trimming::isOverdue);
+        cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
     }
 
     public @Nullable Rejection receive(int from, Message.ForArchive message) {
@@ -227,7 +232,7 @@ public final class Archiver {
         } else if (!hasLooked(shard, backlog, newest)) {
             lookOn(shard, backlog);
         } else if (isDue(shard, backlog, newest) && backlog.proposal == null
-                && proposals < MOST_PROPOSALS && trimming.mayCut(shard)) {
+                && proposals < MOST_PROPOSALS && trimming.hasRoomForCertificate(shard)) {
             cutOrMark(shard, backlog, objects, newest);
         }
     }
@@ -409,7 +414,7 @@ public final class Archiver {
         List<Integer> others = new ArrayList<>(members.voters());
         others.removeIf(node -> node == loop.self());
         Collections.rotate(others, (int) proposal.base.attempt());
-        boolean asksAll = waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
+        boolean asksAll = trimming.isOutOfRoom(shard) || waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
         others.stream()
                 .sorted(Comparator
                         .comparing(node -> !shards.failureDetector.reachable(node) || shards.host.diskFull(node)))
@@ -426,6 +431,9 @@ public final class Archiver {
         ArchiveStatement statement = proposal.statement;
         if (statement == null || statement.generation() != members.generation() || shard.isDropped()
                 || proposal.seals.size() < Shards.majority(members.voters().size())) {
+            return false;
+        }
+        if (trimming.isOutOfRoom(shard) && proposal.seals.size() < members.voters().size() && loop.now() - proposal.madeAt < TRIM_NANOS) {
             return false;
         }
         shard.replica.certify(new ArchiveCertificate(statement, List.copyOf(proposal.seals.values())));

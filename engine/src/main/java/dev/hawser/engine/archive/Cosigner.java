@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +33,18 @@ final class Cosigner {
     private final ShardSet shards;
     private final Proofs proofs;
     private final Lane lane;
-    private final IntPredicate isOverdue;
+    private final Trimming trimming;
     private final Volume volume = new Volume();
     /** By shard, so that a leader can queue no more than one for each. */
     private final LinkedHashMap<Integer, ArchiveStatement> asked = new LinkedHashMap<>();
     private final Map<Integer, ArchiveStatement> checked = new HashMap<>();
 
-    Cosigner(ShardSet shards, Proofs proofs, Lane lane, IntPredicate isOverdue) {
+    Cosigner(ShardSet shards, Proofs proofs, Lane lane, Trimming trimming) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
         this.lane = lane;
-        this.isOverdue = isOverdue;
+        this.trimming = trimming;
     }
 
     /** One that cannot be judged yet is dropped, since the leader asks again. */
@@ -92,12 +91,12 @@ final class Cosigner {
     private boolean isBehind(ArchiveStatement statement) {
         HostedShard shard = Objects.requireNonNull(shards.get(statement.shard()));
         long end = statement.end().index();
-        return isOverdue.test(shard.id) || shard.committed() - end >= end - Trimming.certified(shard);
+        return trimming.isOverdue(shard.id) || shard.committed() - end >= end - Trimming.certified(shard);
     }
 
     private void seal(ArchiveStatement statement) {
         HostedShard shard = shards.get(statement.shard());
-        if (shard != null && isNext(statement)) {
+        if (shard != null && isNext(statement) && trimming.hasRoomForCertificate(shard)) {
             int leader = shard.replica.leader();
             if (leader != 0 && leader != loop.self()) {
                 shards.host.seal(statement.digest(loop.cluster()),

@@ -72,7 +72,7 @@ final class Trimming {
     }
 
     /** A full member that the majority can do without is no reason to hurry or to wait: it is offered bases instead. */
-    private boolean isOutOfRoom(HostedShard shard) {
+    boolean isOutOfRoom(HostedShard shard) {
         return loop.store.health() != Store.Health.OK
                 || (!fullMembers(shard).isEmpty() && !DiskSpace.allowsCommits(shard.replica));
     }
@@ -86,12 +86,10 @@ final class Trimming {
         return overdue.get(shard);
     }
 
-    /**
-     * Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. The
-     * seconds that this takes are needed too: full followers trim and compact by their own timers.
-     */
-    boolean mayCut(HostedShard shard) {
-        return !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) >= certified(shard);
+    /** Each certificate takes room, so a disk with none to spare first gains what it can from the last. */
+    boolean hasRoomForCertificate(HostedShard shard) {
+        return loop.store.health() == Store.Health.OK || loop.store.spareBytes() > 0
+                || trimmedUnder.getOrDefault(shard.id, -1L) >= certified(shard);
     }
 
     void eachSecond() {

@@ -219,7 +219,7 @@ class FullDisksTest {
         });
     }
 
-    /** K13: each volume waits for three timers. Another program takes the room that is given back. */
+    /** Another program takes the room that is given back. */
     @Test
     void theBacklogOfFullDisksIsArchivedWithoutPauses() {
         play(s -> {
@@ -232,8 +232,8 @@ class FullDisksTest {
             long before = trimmed(leader);
             s.world.archive.heal();
             s.within(30 * SECOND, "it trims", () -> squeeze(members(s)) && trimmed(leader) > before);
-            KnownBug.shows("all ten volumes", () -> s.within(5 * SECOND, "all ten volumes are archived",
-                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last));
+            s.within(5 * SECOND, "all ten volumes are archived",
+                    () -> squeeze(members(s)) && s.replica(leader).log().archived().through() >= last);
             members(s).forEach(member -> member.disk.setCapacity(Long.MAX_VALUE));
         });
     }
