@@ -29,7 +29,7 @@ To delete a segment, a node writes a base's heads, a `BASE` record behind all th
 
 The price is 2 to 16 MiB more of each disk. It must hold a base and any new heads for each shard that shares the first segment to go, so a node with thousands of
 shards or millions of streams may still need an operator. That was not tried. So does a shard whose majority can write nothing before its entries are archived, since
-the certificate must commit, and one that has a member down besides one that is full and one that has restarted.
+the certificate must commit, and one that has a member down besides one that is full and one that has restarted. [All but the last have since been fixed](bugs/k14-full-disks-that-need-an-operator.md).
 
 ## On real file systems
 

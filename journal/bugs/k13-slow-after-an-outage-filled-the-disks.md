@@ -9,6 +9,8 @@
 - **What failed.** The leader judged and trimmed at once, and went on without the timers. Full followers still trim and compact by theirs, so the certificates used up one's
   whole reserve, and it never wrote again (`disksThatFilledDuringAnOutageEmptyByThemselves`, seed 2). That is worse than the wait, so it was undone. A leader would have to
   know how much of its reserve each member has left.
-- **Still open.** While full disks stop a shard, it archives one volume in about 3 s: 16 MiB with the default `memory`, and under 1 MiB in that rig.
-- **Tests.** `TrimmingTest.aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered`. `theBacklogOfFullDisksIsArchivedWithoutPauses` is expected to fail.
-- **Cost.** None.
+- **Fix, of the first cause.** The seals now tell it that. A member with no room to spare seals only once it has trimmed under the last certificate. The leader goes on at once if every member
+  has sealed, and otherwise after 2 s. In the simulator ten volumes take under 5 s, where each took 3.
+- **Tests.** `FullDisksTest.aFullMemberTrimsUnderCertificatesThatItWasOnlyOffered` and `theBacklogOfFullDisksIsArchivedWithoutPauses`; planted as `full-certifies-without-room`.
+  The test that the first attempt broke passed with 60 seeds.
+- **Cost.** While full disks stop a shard, every member checks each volume. With one down or without spare room, a volume still takes 2 to 3 s.

@@ -1,15 +1,20 @@
-# K14: full disks that need an operator (open)
+# K14: full disks that needed an operator (one case is open)
 
-- **Found by.** Models' reading of [the journal](../full-disks.md). The simulator shows all three cases, and a fourth. None was run on real nodes.
-- No fix was tried, since none is small and plainly safe. Each ends when room is made, and the tests check that the last acknowledged
-  append is still there.
+- **Found by.** Models' reading of [the journal](../full-disks.md). The simulator showed all three cases, and a fourth.
 
-| Case | Cause | What a fix needs | Test in `FullDisksTest`, as a known bug |
+| Case | Cause | Fix | Test in `FullDisksTest`, and planted bug |
 |---|---|---|---|
-| A member that can write nothing has many streams, and stays full. | A base's heads and its record do not fit in `last-reserve`. | A reserve that grows with the heads | `k14AMemberWhoseLastReserveCannotHoldTheHeadsStaysFull` |
-| Such a member has all of a shard's events, and stays full. | `Follower.admits` takes entries without events on any disk. So the certificates of the archive's backlog queue in its log, and the base and each compaction wait behind them. 22 of them used up the simulator's 16 KiB. | Declining certificates that the others can commit, but no entry that an election needs | `k14AMemberWhoseLastReserveCannotHoldItsQueuedEntriesStaysFull` |
-| A majority can write nothing before the shard is archived. They stay full, and it takes no writes. | A trim needs a committed certificate. | Room kept for certificates, which orders cannot take | `k14AMajorityThatCanWriteNothingBeforeItIsArchivedStaysFull` |
-| Of five members one is down, one is full and far behind, and one has restarted. The shard takes no writes. | The restarted one counts once three others hold its seat. The full one cannot stand aside, since that election needs everyone. | A new rule for commits, checked in the model | `k14AShardWithAMemberDownOneFullAndOneRestartedTakesNoWrites` |
+| A member that can write nothing has many streams, and stays full. | A base's heads did not fit in `last-reserve`. | It trims without the copy, as if that were lost, and fetches it once there is room. We had thought that the reserve must grow. | `aMemberWhoseLastReserveCannotHoldTheHeadsEmptiesByItself`; `full-waits-for-its-heads` |
+| Such a member has all of a shard's events, and stays full. | It took entries without events on any disk. So the certificates of the archive's backlog queued in its log, and its base waited behind them. | With no room to spare, it leaves to the others an entry that changes neither term nor members. | `aMemberThatHasEveryEventEmptiesByItself`; `full-takes-every-certificate` |
+| A majority can write nothing before the shard is archived. | A trim needs a committed certificate, and orders had taken all of `reserve`. | A third file, `archive-reserve`, opens only while the archive takes the directory. So the orders of an outage cannot use it. | `aMajorityThatCanWriteNothingBeforeItIsArchivedEmptiesByItself`; `full-keeps-no-room-to-archive` |
 
-The second was found because the first's control, with one stream, stayed full too. The control passes once the member has missed an event,
-and so takes no later entry: `aMinorityThatHasLittleToWriteEmptiesByItself`.
+- **Cost.** 1 to 8 MiB more of each disk. A full member that lacks heads needs the archive for its reads.
+- **Limit.** All that a node has queued must still fit in its reserves, so many megabytes of orders after its disk has filled need an operator.
+
+## Open: of five members one is down, one is full and far behind, and one has restarted
+
+The shard takes no writes until room is made or the member is back. The restarted one counts once three others hold its seat, and the full one cannot stand aside, since that election needs everyone.
+`k14AShardWithAMemberDownOneFullAndOneRestartedTakesNoWrites` shows it, and is expected to fail.
+
+No fix was tried. It needs a new rule for commits, checked in the model: two members that count, one that gives up its seat and stands aside, and the restarted one. On paper that is safe,
+but only two count until the entry commits. If the leader failed then, the shard would also stop serving reads.

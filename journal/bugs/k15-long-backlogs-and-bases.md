@@ -1,4 +1,4 @@
-# K15: two waits of a member that is far behind (open)
+# K15: the wait of a member that is far behind (open)
 
 - **Found by.** Models' reading of the journal, which had left each.
 - No fix was tried in this round. None loses data or gives a wrong answer.
@@ -6,4 +6,3 @@
 | Wait | Ends | What a fix needs | Test, as a known bug |
 |---|---|---|---|
 | A member that the majority needs cannot hold a backlog that nothing can prove. With 1 GiB of `memory` that takes a million entries over 16 KiB, or 49 million smaller ones. | With another member, or more `memory`. An alarm says so. | An uncommitted tail kept on disk, in the store and in `RaftLog` | `LongTailsTest.k15ABacklogThatCannotBeProvedOrSpilledStallsItsShard` |
-| A new replica of a trimmed shard needs the base's heads, which only the archive serves. | When the store is back | A peer message for heads, and a level | `TrimmingTest.k15ANewReplicaOfATrimmedShardWaitsForTheStore` |

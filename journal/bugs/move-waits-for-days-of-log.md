@@ -19,4 +19,4 @@ Five real nodes on three cores, one shard of three members that keep 64 volumes 
 | Now | 6 s, 15 calls | 54 s, 405 calls |
 
 The second wait is what L7 costs: one copy of three would be left. `node remove` waits for no look. With the store down it waited in `b6150dae` too, for
-[the new member's base](k15-long-backlogs-and-bases.md).
+[the new member's base](k15-new-replica-waits-for-the-store.md).

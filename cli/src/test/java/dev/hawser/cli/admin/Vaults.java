@@ -58,12 +58,14 @@ final class Vaults {
                 + inventory(bundles.getParent(), machines) + " --set memory=32MiB --out " + bundles;
     }
 
-    /** Starts all the nodes of a restore. */
+    /** Starts all the nodes of a restore. A single one is never healthy, for want of copies. */
     static OperatedCluster restored(Path bundles, int... nodes) {
         OperatedCluster cluster = new OperatedCluster(bundles, nodes.length, 0);
         return readied(cluster, () -> {
             cluster.start(nodes);
-            cluster.awaitSaying("is healthy");
+            if (nodes.length > 1) {
+                cluster.awaitSaying("is healthy");
+            }
             cluster.awaitAtRest();
         });
     }

@@ -112,6 +112,8 @@ public final class Archiver {
             }
             case Message.BaseOffer offer -> trimming.onOffer(shard, from, offer);
             case Message.LinkedBaseOffer offer -> trimming.onOffer(shard, from, offer);
+            case Message.BaseRequest request -> trimming.offers.onRequest(shard, from, request);
+            case Message.BasePart part -> trimming.trimmer.peers.onPart(shard, from, part.bytes());
             case Message.LeaveRequest request -> trimming.leavers.onRequest(shard, from, request.generation());
             case Message.MayLeave answer -> trimming.leavers.onAnswer(shard, from, answer.generation());
         }
@@ -414,7 +416,8 @@ public final class Archiver {
         List<Integer> others = new ArrayList<>(members.voters());
         others.removeIf(node -> node == loop.self());
         Collections.rotate(others, (int) proposal.base.attempt());
-        boolean asksAll = trimming.isOutOfRoom(shard) || waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
+        boolean asksAll = trimming.isOutOfRoom(shard)
+                || waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
         others.stream()
                 .sorted(Comparator
                         .comparing(node -> !shards.failureDetector.reachable(node) || shards.host.diskFull(node)))
@@ -433,7 +436,8 @@ public final class Archiver {
                 || proposal.seals.size() < Shards.majority(members.voters().size())) {
             return false;
         }
-        if (trimming.isOutOfRoom(shard) && proposal.seals.size() < members.voters().size() && loop.now() - proposal.madeAt < TRIM_NANOS) {
+        if (trimming.isOutOfRoom(shard) && proposal.seals.size() < members.voters().size()
+                && loop.now() - proposal.madeAt < TRIM_NANOS) {
             return false;
         }
         shard.replica.certify(new ArchiveCertificate(statement, List.copyOf(proposal.seals.values())));

@@ -7,21 +7,34 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.StoredBase;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** As leader: tells a member that lacks trimmed entries where to start, with the proof that members in force agree. */
 final class BaseOffers {
+    /** For so long after a member has asked this node for a base, it is offered the one that this node has. */
+    private static final long OWN_BASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Asker(int shard, int node) {}
+
     private final ShardSet set;
     private final Loop loop;
     private final Proofs proofs;
     private final WholeLooks looks;
     private final ArchiveCopies copy;
+    private final Map<Asker, Long> askedAt = new HashMap<>();
+    private final Set<Asker> serving = new HashSet<>();
 
     BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks) {
         this.set = set;
@@ -41,7 +54,10 @@ final class BaseOffers {
         }
         ArchiveCertificate newest = shard.replica.log().archived();
         boolean committedIsNewest = newest != null && newest.through() >= stored.certificate().through();
-        ArchiveCertificate certificate = newest != null && committedIsNewest ? newest : stored.certificate();
+        boolean ownBase = askedAt.containsKey(new Asker(id, backlog.node()));
+        ArchiveCertificate certificate = newest != null && committedIsNewest && !ownBase
+                ? newest
+                : stored.certificate();
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
             set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));
         } else if (committedIsNewest) {
@@ -50,7 +66,8 @@ final class BaseOffers {
                 copy.start(backlog);
             }
             long index = shard.replica.log().committedControlIndex();
-            loop.<@Nullable SealedBatch>offload(() -> read(shard.id, index), control -> link(shard, backlog, control));
+            loop.<@Nullable SealedBatch>offload(() -> read(new Certified(certificate, index), ownBase),
+                    control -> link(shard, backlog, control));
         } else {
             copy.start(backlog);
         }
@@ -69,9 +86,11 @@ final class BaseOffers {
         return generation >= loop.directory.settledGeneration(shard) && seals.stream().noneMatch(proofs::isRetired);
     }
 
-    private @Nullable SealedBatch read(int shard, long index) {
+    /** A control entry that holds the certificate. */
+    private @Nullable SealedBatch read(Certified offered, boolean ownBase) {
         try {
-            return loop.store.run(shard, index);
+            Certified holding = ownBase ? offered.firstThrough(loop.store, offered.certificate().through()) : offered;
+            return holding == null ? null : loop.store.run(offered.certificate().statement().shard(), holding.at());
         } catch (DamagedException damage) {
             set.repairs.found(damage);
             return null;
@@ -88,5 +107,32 @@ final class BaseOffers {
                 }
             });
         }
+    }
+
+    /** The member cannot reach the archive. */
+    void onRequest(HostedShard shard, int from, Message.BaseRequest request) {
+        StoredBase stored = loop.store.trims().base(shard.id);
+        if (stored == null || shard.replica.log().configuration().member(from) == null) {
+            return;
+        }
+        Asker asker = new Asker(shard.id, from);
+        askedAt.put(asker, loop.now());
+        List<PageRef> heads = stored.base().kept();
+        int part = request.part();
+        if (request.base().equals(stored.certificate().statement().base()) && part <= heads.size()
+                && set.host.hasRoom(from) && serving.add(asker)) {
+            loop.<byte @Nullable []>offload(Urgency.REDUNDANCY, () -> part == 0
+                    ? stored.base().toBytes()
+                    : HeadsCopy.read(loop.store.trims(), shard.id, heads.get(part - 1)), bytes -> {
+                        serving.remove(asker);
+                        if (bytes != null) {
+                            set.host.send(from, new Message.BasePart(shard.id, bytes));
+                        }
+                    });
+        }
+    }
+
+    void eachSecond() {
+        askedAt.values().removeIf(at -> loop.now() - at >= OWN_BASE_NANOS);
     }
 }

@@ -30,12 +30,16 @@ record Certified(ArchiveCertificate certificate, long at) {
     /** That of the volume which holds an entry, or null if the entry is trimmed. */
     @Nullable
     Certified ofVolumeWith(Store store, long entry) {
-        if (entry > store.trims().trimmed(shard())) {
-            for (long index = entry + 1; index <= at; index++) {
-                ArchiveCertificate found = in(store, index);
-                if (found != null && found.through() >= entry) {
-                    return new Certified(found, index);
-                }
+        return entry > store.trims().trimmed(shard()) ? firstThrough(store, entry) : null;
+    }
+
+    /** The first that covers an entry after which nothing is trimmed, with the index of its own entry. */
+    @Nullable
+    Certified firstThrough(Store store, long entry) {
+        for (long index = entry + 1; index <= at; index++) {
+            ArchiveCertificate found = in(store, index);
+            if (found != null && found.through() >= entry) {
+                return new Certified(found, index);
             }
         }
         return null;

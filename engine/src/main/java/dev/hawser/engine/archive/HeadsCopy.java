@@ -51,28 +51,36 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
 
     private void copy(int shard, PageRef object) {
         try {
-            if (isKept(shard, object)) {
-                return;
-            }
-            byte[] bytes = histories.objects(shard).page(object);
-            // A trim and an offer may copy the same object at once.
-            synchronized (histories) {
-                if (trims.hasRoomToKeep(bytes.length)) {
-                    trims.keep(shard, object.object(), bytes);
-                } else {
-                    isWhole = false;
-                }
-            }
+            isWhole &= isKept(trims, shard, object)
+                    || keep(histories, trims, shard, object, histories.objects(shard).page(object));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private boolean isKept(int shard, PageRef object) {
+    /** Returns whether it fits. */
+    static boolean keep(Histories histories, Trims trims, int shard, PageRef object, byte[] bytes) throws IOException {
+        // A trim and an offer may copy the same object at once.
+        synchronized (histories) {
+            boolean fits = trims.hasRoomToKeep(bytes.length);
+            if (fits) {
+                trims.keep(shard, object.object(), bytes);
+            }
+            return fits;
+        }
+    }
+
+    static boolean isKept(Trims trims, int shard, PageRef object) {
+        return read(trims, shard, object) != null;
+    }
+
+    /** This disk's copy, if it is sound. */
+    static byte @Nullable [] read(Trims trims, int shard, PageRef object) {
         try {
-            return object.matches(trims.kept(shard, object.object(), 0, object.length()));
+            byte[] bytes = trims.kept(shard, object.object(), 0, object.length());
+            return object.matches(bytes) ? bytes : null;
         } catch (IOException missing) {
-            return false;
+            return null;
         }
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.Store;
@@ -40,6 +41,7 @@ final class Trimmer {
     private final Publisher publisher;
     private final Rewriter rewriter;
     private final Lanes lanes;
+    final PeerBases peers;
     private final Set<Integer> trimming = new HashSet<>();
     /** The shards whose replicas wait for a base, or for its heads. */
     private final Set<Integer> fetching = new HashSet<>();
@@ -60,6 +62,7 @@ final class Trimmer {
         this.publisher = publisher;
         this.rewriter = rewriter;
         this.lanes = lanes;
+        peers = new PeerBases(set);
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
                 .forEach(set.histories.damagedHeads::add);
@@ -115,12 +118,16 @@ final class Trimmer {
             LogResets.goOnFrom(replica, end);
             offered.merge(shard.id, certificate, (one, other) -> one.through() >= other.through() ? one : other);
         } else if (LogResets.mayStartFrom(replica, end)) {
-            fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), keptNow(shard),
-                    base -> {
-                        if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
-                            LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
-                        }
-                    });
+            Hash digest = certificate.statement().base();
+            Consumer<Base> start = base -> {
+                if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
+                    LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
+                }
+            };
+            fetch(shard, () -> set.histories.objects(shard.id).base(digest), keptNow(shard), start);
+            if (set.histories.health.hasOutage() && !sweeping) {
+                peers.fetch(shard, digest, start);
+            }
         }
     }
 
@@ -206,7 +213,8 @@ final class Trimmer {
 
     private void sweepWhenIdle() {
         List<Runnable> waiting = held;
-        if (waiting != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()) {
+        if (waiting != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()
+                && peers.isIdle()) {
             sweeping = true;
             loop.offload(this::sweep, swept -> {
                 sweeping = false;
@@ -218,6 +226,7 @@ final class Trimmer {
     }
 
     void eachSecond(boolean droppedAny) {
+        peers.eachSecond();
         mendHeads();
         if (droppedAny) {
             sweepAfterSync();

@@ -31,9 +31,9 @@ final class Trimming {
 
     private final ShardSet set;
     private final Loop loop;
-    private final Trimmer trimmer;
+    final Trimmer trimmer;
     private final WholeLooks looks;
-    private final BaseOffers offers;
+    final BaseOffers offers;
     final Leavers leavers;
     private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
@@ -95,6 +95,7 @@ final class Trimming {
     void eachSecond() {
         looks.eachSecond();
         leavers.eachSecond();
+        offers.eachSecond();
         reserve.eachSecond();
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.

@@ -65,7 +65,7 @@ public final class ArchiveHealth {
         }
     }
 
-    private boolean hasOutage() {
+    public synchronized boolean hasOutage() {
         return troubles.values().stream().anyMatch(trouble -> trouble.isOutage);
     }
 

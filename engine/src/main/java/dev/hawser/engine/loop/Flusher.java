@@ -126,6 +126,7 @@ public final class Flusher {
             case Message.Append append -> append.entryWeight();
             case Message.Copy copy -> copy.entryWeight();
             case Message.RepairResponse _,Message.Deltas _ -> FRAME_BYTES;
+            case Message.BasePart part -> part.bytes().length;
             case Message.RollAnswer answer -> answer.weight();
             default -> 2048;
         };

@@ -198,6 +198,8 @@ public final class Gate {
                     ? Rejection.WRONG_SHARD
                     : proofs.checkCurrent(offer.certificate());
             case Message.LinkedBaseOffer offer -> checkLinkedOffer(offer);
+            // A part counts only if it has the hash that a certificate leads to.
+            case Message.BaseRequest _,Message.BasePart _ -> null;
             // Each is a member's word on its own copy.
             case Message.LeaveRequest _,Message.MayLeave _ -> null;
         };

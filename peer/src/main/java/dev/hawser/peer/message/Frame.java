@@ -4,6 +4,8 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
 import dev.hawser.peer.message.Message.BaseOffer;
+import dev.hawser.peer.message.Message.BasePart;
+import dev.hawser.peer.message.Message.BaseRequest;
 import dev.hawser.peer.message.Message.BlockAck;
 import dev.hawser.peer.message.Message.CertifyRequest;
 import dev.hawser.peer.message.Message.CertifySeal;
@@ -148,6 +150,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             }
             case LeaveRequest m -> start(52, m, out).number(m.generation());
             case MayLeave m -> start(53, m, out).number(m.generation());
+            case BaseRequest m -> m.base().write(start(54, m, out)).number(m.part());
+            case BasePart m -> start(55, m, out).bytes(m.bytes());
             case RollCall m -> m.id().write(out.u8(56)).bytes(m.question());
             case RollAnswer m -> m.id().write(out.u8(57)).bytes(m.answer());
             case Pull m -> out.u8(12).number(m.after());
@@ -200,6 +204,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
             case 52 -> new LeaveRequest(Shards.read(in), in.smallNumber());
             case 53 -> new MayLeave(Shards.read(in), in.smallNumber());
+            case 54 -> new BaseRequest(Shards.read(in), Hash.read(in), in.smallNumber());
+            case 55 -> new BasePart(Shards.read(in), in.bytes());
             case 56 -> new RollCall(Id128.read(in), in.bytes());
             case 57 -> new RollAnswer(Id128.read(in), in.bytes());
             default -> null;

@@ -164,6 +164,16 @@ public sealed interface Message {
     /** The same for an older certificate: a control entry that holds it, and a new checkpoint on that entry. */
     record LinkedBaseOffer(int shard, SealedBatch control, Checkpoint checkpoint) implements ForArchive {}
 
+    /**
+     * The sender cannot reach the archive. From level 3.
+     *
+     * @param part 0 for the base itself, and from 1 for the objects of its heads
+     */
+    record BaseRequest(int shard, Hash base, int part) implements ForArchive {}
+
+    /** Answers a {@link BaseRequest}. */
+    record BasePart(int shard, byte[] bytes) implements ForArchive {}
+
     /** The leader asks whether a move to this generation may give up the receiver's archived entries. From level 3. */
     record LeaveRequest(int shard, int generation) implements ForArchive {}
 

@@ -152,6 +152,8 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.CertifyRequest(shard, statement));
         sent(boot, to, new Message.CertifySeal(shard, statement, seal));
         sent(boot, to, new Message.BaseOffer(shard, new ArchiveCertificate(statement, List.of(seal))));
+        sent(boot, to, new Message.BaseRequest(shard, statement.base(), 1));
+        sent(boot, to, new Message.BasePart(shard, new byte[]{3}));
         sent(boot, to, new Message.LeaveRequest(shard, 1));
         sent(boot, to, new Message.MayLeave(shard, 1));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,

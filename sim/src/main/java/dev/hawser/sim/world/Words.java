@@ -78,6 +78,8 @@ public final class Words {
             case Message.CertifySeal m -> "through " + m.statement().end().index();
             case Message.BaseOffer m -> "through " + m.certificate().through();
             case Message.LinkedBaseOffer m -> "in entry " + m.control().firstIndex();
+            case Message.BaseRequest m -> "part " + m.part();
+            case Message.BasePart m -> m.bytes().length + " bytes";
             case Message.LeaveRequest m -> "generation " + m.generation();
             case Message.MayLeave m -> "generation " + m.generation();
             case Message.PassOver m -> "term " + m.term();

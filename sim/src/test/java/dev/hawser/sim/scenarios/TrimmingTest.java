@@ -8,6 +8,7 @@ import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.objects;
 import static dev.hawser.sim.scenarios.Archiving.play;
 import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -36,8 +37,8 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises on both sides of a trim, and other systems' public bugs in tiered storage. */
 class TrimmingTest {
@@ -211,9 +214,7 @@ class TrimmingTest {
             ids.forEach(id -> Stage.assertRefused(s.ask(leader, withId(s, id, "1")), ErrorCode.UNAVAILABLE));
             // Neither a greater id nor a version needs the archive.
             assertEquals(5, commit(s, withId(s, "fffffff", "1")).version());
-            Request.Append late = s.newAppend(3, 10);
-            Stage.assertRefused(s.ask(leader, new Request.Append(late.key(), late.tenant(), late.stream(), 3,
-                    List.of(Event.json("a much greater id", "", "1")))), ErrorCode.VERSION_CONFLICT);
+            Stage.assertRefused(s.ask(leader, withGreatestId(s, 3)), ErrorCode.VERSION_CONFLICT);
 
             s.world.archive.heal();
             for (int i = 0; i < ids.size(); i++) {
@@ -360,15 +361,55 @@ class TrimmingTest {
         });
     }
 
-    @Test
-    void k15ANewReplicaOfATrimmedShardWaitsForTheStore() {
+    /** The leader's own base is not the newest, and after a rotation its signers' keys are retired. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewReplicaGetsItsBaseFromItsLeaderWhileTheStoreIsDown(boolean rotates) {
         play(s -> {
             trimAll(s, 5);
+            s.world.localRetentionBytes = 0;
+            restart(s, members(s));
+            if (rotates) {
+                s.rotate(s.a, s.b, s.c);
+            }
+            commit(s, s.newAppend());
+            new Archivist(s.world, s.operator).flushAll();
+            assertTrue(s.replica(s.a).log().archived().through() > s.a.boot().store().trims().base(0).base().end()
+                    .index());
+
             s.world.archive.set(Fault.DOWN, 1);
-            s.c.wipe();
-            s.c.start();
-            KnownBug.shows("C has its shard again",
-                    () -> s.until("C has its shard again", () -> s.replica(s.c) != null && s.replica(s.c).answers()));
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            assertEquals(8, s.commit(List.of(s.d), withGreatestId(s, 7)).version());
+        });
+    }
+
+    private static Request.Append withGreatestId(Stage s, long expectedVersion) {
+        return new Request.Append(s.key, Stage.TENANT, Stage.STREAM, expectedVersion,
+                List.of(Event.json("a much greater id", "", "1")));
+    }
+
+    /** It has no event but archived ones, so only its heads give the stream's version. */
+    @Test
+    void anEmptiedReplicaTakesNoFalsePartOfItsBase() {
+        play(s -> {
+            trimAll(s, 5);
+            Machine emptied = followers(s).getFirst();
+            s.world.archive.set(Fault.DOWN, 1);
+            emptied.wipe();
+            emptied.start();
+            for (int part = 0; part < 2; part++) {
+                Stage.Dam parts = s.dam(Message.BasePart.class, emptied);
+                s.until("a part is on its way", () -> !parts.held.isEmpty());
+                byte[] spoilt = ((Message.BasePart) parts.held.getFirst().message()).bytes().clone();
+                spoilt[spoilt.length - 1] ^= 1;
+                s.deliver(s.leader(members(s)), emptied, new Message.BasePart(0, spoilt));
+                s.never(SECOND, "it starts", () -> trimmed(emptied) > 0);
+                parts.release();
+            }
+            s.until("it has its shard again", () -> s.replica(emptied).answers());
+            Reply streams = s.ask(emptied, new Request.Streams(s.key, Stage.TENANT, 0, "", "", 10));
+            assertEquals(List.of(new StreamHead(Stage.STREAM, 6)), ((Reply.Streams) streams).streams());
         });
     }
 
