@@ -1,6 +1,7 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.Backlog;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -112,7 +113,8 @@ final class BaseOffers {
     /** The member cannot reach the archive. */
     void onRequest(HostedShard shard, int from, Message.BaseRequest request) {
         StoredBase stored = loop.store.trims().base(shard.id);
-        if (stored == null || shard.replica.log().configuration().member(from) == null) {
+        if (stored == null || shard.replica.log().configuration().member(from) == null
+                || loop.directory.level() < Build.THIRD_LEVEL) {
             return;
         }
         Asker asker = new Asker(shard.id, from);

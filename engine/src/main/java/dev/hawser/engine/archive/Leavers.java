@@ -73,7 +73,7 @@ final class Leavers {
     }
 
     void onRequest(HostedShard shard, int from, int generation) {
-        if (from == shard.replica.leader()) {
+        if (from == shard.replica.leader() && loop.directory.level() >= Build.THIRD_LEVEL) {
             consider(shard, generation, () -> set.host.send(from, new Message.MayLeave(shard.id, generation)));
         }
     }

@@ -185,13 +185,13 @@ class RemovalFaultsTest {
     /** The base skips the configurations in which it left the shard, and was put back. */
     @Test
     void aNodeThatRejoinsFromABaseDoesNotTakeItsLostSeatForATwins() {
-        TrimmingTest.play(s -> {
+        Archiving.play(s -> {
             Stage.Dam toC = s.dam((_, to, message) -> to == s.c.node
                     && (message instanceof Message.Deltas || !s.world.history.configuration(0).isVoter(to)));
             s.moveAndWait(s.a, s.b, s.d);
             s.operator.move(0, Stage.ids(s.a, s.b, s.c));
             s.until("C is a learner", () -> s.world.history.configuration(0).member(s.c.node) != null);
-            TrimmingTest.trimAll(s, 5);
+            Archiving.trimAll(s, 5);
             toC.remove();
             s.untilMoved(s.a, s.b, s.c);
             assertEquals(List.of(), s.c.boot().alarms());
