@@ -91,19 +91,19 @@ final class Trimmer {
         }
         Preparation preparation = new Preparation(shard.id, new Certified(certificate, shard.committed()), through);
         HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard));
-        start(lanes.trims, held != null, shard, copy, rewriter.watching(shard.id, copy, preparation.seen::place),
-                base -> {
-                    trimming.remove(shard.id);
-                    if (base == null) {
-                        retryAt.put(shard.id, loop.now() + RETRY_NANOS);
-                        return;
-                    }
-                    LogPosition trimmed = log.position(preparation.through());
-                    if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
-                            && base.end().index() <= shard.committed() && log.holds(base.end())) {
-                        rebase(new StoredBase(certificate, base, trimmed));
-                    }
-                });
+        Supplier<@Nullable Base> job = rewriter.watching(shard.id, copy, preparation.seen::place);
+        start(lanes.trims, held != null, shard, copy, job, base -> {
+            trimming.remove(shard.id);
+            if (base == null) {
+                retryAt.put(shard.id, loop.now() + RETRY_NANOS);
+                return;
+            }
+            LogPosition trimmed = log.position(preparation.through());
+            if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
+                    && base.end().index() <= shard.committed() && log.holds(base.end())) {
+                rebase(new StoredBase(certificate, base, trimmed));
+            }
+        });
     }
 
     /**
