@@ -19,4 +19,4 @@ The importer's part is shown only by the script, which took 207 s with the defau
 **Cost.** A feed tests one more field for each entry that it passes.
 
 **Replaced check.** With that clock, pages in the simulator end early as the manual says, and `ReadYourWrites` failed archive seed 3: it knew only of pages that end by size.
-It now also takes a short page that has an archived event, once the store has been slow. It checks `next` too, for every page, which it did not before.
+It now also takes a short page from a read that has itself waited a failure timeout for the store. It checks `next` too, for every page, which it did not before.

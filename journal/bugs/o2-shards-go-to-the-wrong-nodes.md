@@ -34,4 +34,4 @@ Marking it `absent` was rejected: a node that starts more than a grace after `no
 A zone that already has more, as a founder can choose, keeps that many, so its nodes are still replaced. `status` notes it. The other examples and the property of `UnevenZonesTest` show this.
 
 **Cost.** Automatic repair follows the new rule from level 3, since it is part of what a record means. In such a cluster a shard has four live members in place of five, and so bears one more failure, not two.
-`PlacementTest` expected five members there, and now takes four only if they span three zones.
+`PlacementTest` expected five members there, and now works out each shard's size from the zones.

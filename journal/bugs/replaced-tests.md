@@ -1,0 +1,40 @@
+# The tests that the fixes changed, checked by a model that wrote none of them
+
+It read every changed or removed line of the tests, the simulator and the rigs since `b6150dae`, and every line added inside an old test.
+No test file or planted bug was deleted, no planted bug names another check, and no seed was changed.
+
+## Looser, and made strict again
+
+| Test | Had become | Now |
+|---|---|---|
+| The simulator's `ReadYourWrites` | Any page with an archived event could be short, once the store had been slow at any time. | Only if that very read waited a failure timeout for the store, and only at the end of an append. `page-yields-too-soon` is planted. |
+| `PlacementTest` | Four members or five, in any cluster with two zones of one node | One exact size for each shard, worked out from the zones. No step may give up a seat that could be kept. |
+| `CrashModelTest`, `RotModelTest` | Once their seals were real, each run had a signature of its own. So no crash or damage met a run whose seal is stored in another (`SharedEnd`), but for entries of blocks. | Each third seed writes flushes. Nothing failed. |
+| `TrimmingTest`, "no alarm" | An alarm could be raised and withdrawn unseen. | It looks at all that were raised. |
+| `ResumeTest`, a stream from the end | The request with neither cache header was gone. | It is back. |
+
+## As strict, or stricter
+
+| Test | Change | Why it holds |
+|---|---|---|
+| `OutcomeTest`, a cluster that is not running | A timeout of 2 s, from 40 | The call now waits for its deadline ([O5](o5-timeout-ignored-at-start.md)). The code and the message are asserted as before, and no time ever was. `FindingTheClusterTest` has the call that still gives up at once. |
+| `RestoreTest`, retired keys' longer history | A note of a fork, in place of damage | The cut is asserted as before, and now also its signers. |
+| `RestoreTest`, hidden certificates | Damage, in place of an exception | The command refuses damage without `--cut-at-damage`. A new test has the cut. |
+| `RestoreTest`, a directory that removed its majority | Restored with that order, and not from before it | It asserts the members, and now the audit list and generations too. |
+| `ArchiveProceduresTest` | The late node starts after the archive has moved. | It must still become healthy, from a harder start. |
+| `S3RepliesTest`, a listing that repeats itself | Two keys, in place of one | A server may repeat the key that it was to start after, which a new test has. A missing size is no error, so the refusal is still for the repeat. |
+| `S3RepliesTest`, a refused upload | One more 403 | The first is retried with the server's clock. The result is the same. |
+| `TrimmingTest`, a certificate of retired keys | Seals are held back before the rotation, not after. | A rotation now gets a new certificate, and the test needs the old one. |
+| `BundleTest` | No longer asserts that the next key stays the same | That was [S3](s3-old-key-certified-again.md). A new test asserts the opposite, and that both offers can be issued. |
+| `LyingMemberTest`, `RotationTest`, `ProceduresTest`, `StoredFormat2Test`, `PeerLinksTest`, `ProvisioningTest` | Other ranks, levels, words or codes | Each is still exact. |
+| `RollCallTest` | Asks for the status, and not for next keys | Those are no roll call now. The forgeries are the same. |
+| `RelayedPassTest` | An older majority gets no pass, where it had to attest. | That was [K1](k1-pass-shown-at-level-1.md). An upgraded majority must still attest at level 1. |
+| `HandshakeBudgetTest`, `ConnectionTest` | A flood refuses its own host, and not another. | That was [S8](s8-one-host-shuts-out-others.md). The rate is the same, and a new test bounds all strangers together. |
+| `HttpsNetworkTest` | The common name comes from the founding. | `StoredFormat2Test` has the name that comes from a rotation. |
+| `MembershipTest` | Waits for rest, and not for the older deltas | Stricter: the node must say that it lacks them. |
+| `NodeAddressTest` | Exit 1 while a move is not recorded | Stricter |
+| `GivingWayTest`, `DirectoryHandoverTest`, `HostilePeerTest` | A wait is gone; more cases | Stricter |
+| `FeedLeaseTest`, `ReadAheadTest`, `FeedOutageTest`, `ArchiveWaitTest`, `ForwarderTest`, `WorkerTest` | New fixtures or signatures | The same assertions and numbers |
+| `OldDisks`, `OnlyProvenEntries`, `RetiredKeys` | Exceptions for a log that is made again after a loss | They apply only once a script has called `acceptLoss`, which no seed does. |
+| `SimulationTest` | Ordinary seeds need not reach `RUN_SPLIT`. | The landmark is new, and `--resize` must reach it. |
+| `History`, `Recovery`, torture's `AppendRules` | Fewer excuses | Stricter |
