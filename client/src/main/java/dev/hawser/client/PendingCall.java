@@ -168,6 +168,19 @@ final class PendingCall {
         return !abandoned.isEmpty() && abandoned.remove(channel);
     }
 
+    void awaitFirstAbandoned() {
+        active = abandoned.remove(0);
+    }
+
+    /** Whether a strict call is told "duplicate" while another of its attempts is unanswered. */
+    boolean mayBeOwnDuplicate(Reply reply) {
+        return isInDoubtOf(reply) && (active != null || !abandoned.isEmpty());
+    }
+
+    private boolean isInDoubtOf(Reply reply) {
+        return strict && reply instanceof Reply.Appended appended && appended.duplicate();
+    }
+
     /** Stops listening for answers, and returns the reply that the caller may be given for this last one. */
     Reply conclude(Reply reply) {
         done = true;
@@ -177,7 +190,7 @@ final class PendingCall {
             abandoned.get(i).forget(this);
             mayHaveRun = true;
         }
-        if (strict && mayHaveRun && reply instanceof Reply.Appended appended && appended.duplicate()) {
+        if (mayHaveRun && isInDoubtOf(reply)) {
             return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the events are saved, by this request or by an earlier"
                     + " one; send them again with the same ids for their version");
         }

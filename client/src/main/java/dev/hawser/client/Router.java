@@ -284,7 +284,15 @@ final class Router implements NodeChannel.Observer {
     }
 
     private void served(NodeChannel channel, PendingCall call, Reply reply) {
-        call.attemptEnded(channel, false);
+        boolean wasAwaited = call.attemptEnded(channel, false);
+        if (call.mayBeOwnDuplicate(reply)) {
+            // Only the attempt that is still unanswered can tell whether it wrote the events.
+            if (wasAwaited) {
+                call.awaitFirstAbandoned();
+                retries.found(call);
+            }
+            return;
+        }
         hedges.answered(call, ioThread.now());
         if (call.request instanceof Request.Append append) {
             channel.appends.acknowledged(append.tenant(), call.startedAt, ioThread.now());

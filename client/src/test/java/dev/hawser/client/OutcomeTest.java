@@ -47,6 +47,16 @@ class OutcomeTest extends ClientFixture {
         assertEquals(new Reply.Appended(1, "token", 0), appendStrictly());
     }
 
+    @Test
+    void aStrictAppendWaitsForItsFirstAttemptWhenACopyIsCalledADuplicate() throws InterruptedException {
+        onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : new Reply.Appended(1, "token", 0));
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        client.sendStrictly(new Request.Append(MockCluster.KEY, "t", "s", 0, event("a")), reply::complete);
+        await(() -> reply.isDone() || cluster.got(Request.Append.class).size() > 2);
+        cluster.node(1).answerLate();
+        assertEquals(new Reply.Appended(1, "token", 1), reply.join());
+    }
+
     private Reply appendStrictly() {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         client.sendStrictly(new Request.Append(MockCluster.KEY, "t", "s", 0, event("a")), reply::complete);
