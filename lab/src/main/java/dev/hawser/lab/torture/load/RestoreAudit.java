@@ -52,9 +52,12 @@ public final class RestoreAudit {
         check(restored, PATIENCE, Set.of(ErrorCode.LOST_IN_RESTORE));
     }
 
-    /** A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. */
+    /**
+     * A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. The
+     * client then asks again until its deadline, which may find it waiting for an answer.
+     */
     public void checkPutBack(HawserClient putBack) throws IOException, InterruptedException {
-        check(putBack, BEHIND_FOR, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND));
+        check(putBack, BEHIND_FOR, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND, ErrorCode.UNAVAILABLE));
     }
 
     private void check(HawserClient client, Duration untilRefused, Set<ErrorCode> refusals)

@@ -265,8 +265,9 @@ class CheckerTest {
             good("it was full already", MOVE, new Line.Crowded(1, 4, false), givenUp(CLIENT, 0, 5, "overloaded")),
             good("others fill it", MOVE, CROWDED, givenUp(CLIENT, 0, 5, "overloaded")),
             good("a node on it gives up passing a call on", MOVE, CROWDED,
-                    givenUp(HTTP, 1, 5_000_000, "outcome_unknown")),
-            bad("it does so at once", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+                    givenUp(HTTP, 1, 5_000_000, "unavailable")),
+            good("its leader is deposed", MOVE, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("it refuses at once", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "unavailable")),
             bad("the client gives up on it", Rule.DISTURBED, MOVE, CROWDED,
                     givenUp(CLIENT, 0, 10_000_000, "unavailable")),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
