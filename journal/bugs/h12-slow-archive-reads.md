@@ -14,7 +14,7 @@
 **Rejected.** Letting the comparison run on after its caller has gone: each retry would have started one more beside it.
 
 **Tests.** `SlowArchiveTest`. A simulated read's clock now shows the time that its calls took. Counting a request's calls to the store did not work, since the node's own work is counted too.
-The importer's part is shown only by the script, which took 207 s with the default input and 18 s with `SPREAD=1`.
+The importer's part is shown only by the script, which took 207 s with the default input and 18 s with `SPREAD=1`. Both scripts' controls pass.
 
 **Cost.** A feed tests one more field for each entry that it passes.
 

@@ -6,8 +6,9 @@
 |---|---|---|---|
 | A member that can write nothing has many streams, and stays full. | A base's heads did not fit in `last-reserve`. | It trims without the copy, as if that were lost, and fetches it once there is room. We had thought that the reserve must grow. | `aMemberWhoseLastReserveCannotHoldTheHeadsEmptiesByItself`; `full-waits-for-its-heads` |
 | Such a member has all of a shard's events, and stays full. | It took entries without events on any disk. So the certificates of the archive's backlog queued in its log, and its base waited behind them. | With no room to spare, it leaves to the others an entry that changes neither term nor members. | `aMemberThatHasEveryEventEmptiesByItself`; `full-takes-every-certificate` |
-| A majority can write nothing before the shard is archived. | A trim needs a committed certificate, and orders had taken all of `reserve`. | A third file, `archive-reserve`, opens only while the archive takes the directory. So the orders of an outage cannot use it. | `aMajorityThatCanWriteNothingBeforeItIsArchivedEmptiesByItself`; `full-keeps-no-room-to-archive` |
+| A majority can write nothing before the shard is archived. | A trim needs a committed certificate, and orders had taken all of `reserve`. | A third file, `archive-reserve`, opens only while the archive has the whole directory. So an outage's first order closes it, within seconds. | `aMajorityThatCanWriteNothingBeforeItIsArchivedEmptiesByItself`; `full-keeps-no-room-to-archive` |
 
+- **On real nodes,** only the third was run, once for each build: three on a tmpfs of 200 MiB each, with 115 MiB to archive. An append succeeded 27 s after the store was back, and without the fix none did in 90 s.
 - **Cost.** 1 to 8 MiB more of each disk. A full member that lacks heads needs the archive for its reads.
 - **Limit.** All that a node has queued must still fit in its reserves, so many megabytes of orders after its disk has filled need an operator.
 
