@@ -21,6 +21,7 @@ import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -195,8 +196,12 @@ public final class NodeAdd extends AdminCommand {
             return false;
         }
         NodeConfig config = NodeConfig.load(bundle.config());
-        return config.node() == node.id() && config.cluster().equals(admin.cluster())
+        boolean same = config.node() == node.id() && config.cluster().equals(admin.cluster())
                 && config.listenPeer().equals(node.peer());
+        if (same && !new KnownTrust(bundle.keys(), admin.cluster()).facts().authorities().getLast().equals(admin.authority().ca())) {
+            throw CliException.failed(bundle.folder() + " was made under an earlier authority; delete it, and run this again");
+        }
+        return same;
     }
 
     /** Its keys would be valid for whichever node gets that id. */

@@ -12,11 +12,14 @@ import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.node.config.Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +131,17 @@ class RacingCommandsTest {
             deaf.set(false);
             assertTrue(cluster.ok("keys revoke --authority").out().contains("Revoked the keys of node 4"));
             cluster.refused("keys revoke --authority", "only one authority is in force");
+        }
+    }
+
+    @Test
+    void aBundleFromBeforeTheAuthorityChangedIsNotAdded() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            Topology topology = admin.directory().topology();
+            Bundle.create(cluster.bundle(4), admin.requireGenuine(topology), topology, null, admin.authority(),
+                    Ports.node(2, "z", "127.0.0.1", cluster.sparePort), Map.of());
+            cluster.ok("keys rotate --authority");
+            cluster.refused(add(cluster), "under an earlier authority");
         }
     }
 
