@@ -198,8 +198,10 @@ public final class NodeAdd extends AdminCommand {
         NodeConfig config = NodeConfig.load(bundle.config());
         boolean same = config.node() == node.id() && config.cluster().equals(admin.cluster())
                 && config.listenPeer().equals(node.peer());
-        if (same && !new KnownTrust(bundle.keys(), admin.cluster()).facts().authorities().getLast().equals(admin.authority().ca())) {
-            throw CliException.failed(bundle.folder() + " was made under an earlier authority; delete it, and run this again");
+        if (same && !new KnownTrust(bundle.keys(), admin.cluster()).facts().authorities().getLast()
+                .equals(admin.authority().ca())) {
+            throw CliException
+                    .failed(bundle.folder() + " was made under an earlier authority; delete it, and run this again");
         }
         return same;
     }

@@ -11,6 +11,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Checks a replica's log when the node hears that a key of its shard is retired. The news may be late, and the key's
  * holder may have misled the replica meanwhile. So it answers nobody until keys in force have confirmed its log, which
  * takes one round trip. If a majority of them signs another entry in the place of a committed one, it starts again empty.
+ * The same is asked of a replica that a leader cannot bring on, since a recovery may have given up its entries while it was away.
  */
 final class LogAudit {
     /** One open question: whether the log was true through {@code last}. */
     private static final class Doubt {
         final LogPosition last;
         final long since;
+        final boolean ofRetirement;
         final List<Waits.Wait> requests = new ArrayList<>();
         /** The members whose rival entry, or with this node's own id whose log, is being put to the majority. */
         final Set<Integer> asking = new HashSet<>();
@@ -36,7 +39,8 @@ final class LogAudit {
         final Map<Integer, LogPosition> rivals = new TreeMap<>();
         long comparedAt;
 
-        Doubt(LogPosition last, long since) {
+        Doubt(LogPosition last, long since, boolean ofRetirement) {
+            this.ofRetirement = ofRetirement;
             this.last = last;
             this.since = since;
             comparedAt = since;
@@ -50,6 +54,10 @@ final class LogAudit {
     /** The nodes as they were at the last review, for their key floors. */
     private List<NodeEntry> reviewed;
     private @Nullable Doubt doubt;
+    /** Of a replica that is not recovered: its commit, and when it was first seen led with that. */
+    private long stuckAt = -1;
+    private long stuckSince;
+    private boolean stuckIsDoubted;
 
     LogAudit(HostedShard shard, ShardSet set) {
         this.shard = shard;
@@ -74,14 +82,37 @@ final class LogAudit {
                 .anyMatch(node -> node != loop.self() && topology.node(node).keyFloor() > floorKnown(node));
         reviewed = topology.nodes();
         if (retired) {
-            Doubt opened = new Doubt(log.last(), loop.now());
-            if (doubt != null) {
-                opened.requests.addAll(doubt.requests);
-            }
-            doubt = opened;
-            shard.changed();
-            askToConfirm(opened);
+            open(true);
         }
+    }
+
+    private void open(boolean ofRetirement) {
+        Doubt opened = new Doubt(log.last(), loop.now(), ofRetirement);
+        if (doubt != null) {
+            opened.requests.addAll(doubt.requests);
+        }
+        doubt = opened;
+        shard.changed();
+        askToConfirm(opened);
+    }
+
+    private boolean isRecovered() {
+        return shard.replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
+    }
+
+    /** True once for each commit at which it stays. */
+    private boolean isStuck() {
+        if (isRecovered() || log.last().index() == 0
+                || !shard.replica.isLed()) {
+            return false;
+        } else if (stuckAt != log.committed().index()) {
+            stuckAt = log.committed().index();
+            stuckSince = loop.now();
+            stuckIsDoubted = false;
+        }
+        boolean stuck = !stuckIsDoubted && loop.now() - stuckSince > loop.timeouts.stragglers();
+        stuckIsDoubted |= stuck;
+        return stuck;
     }
 
     /** A floor that the log has committed was known to the replica when it took that entry. */
@@ -101,14 +132,17 @@ final class LogAudit {
     }
 
     void tick() {
+        if (doubt == null && isStuck()) {
+            open(false);
+        }
         Doubt open = doubt;
-        if (open != null && log.committed().index() > open.last.index()) {
+        if (open != null && (log.committed().index() > open.last.index() || (!open.ofRetirement && isRecovered()))) {
             // No retired key had a part in that commit, and its hash covers all before it.
             close(open);
         } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.stragglers()) {
             open.comparedAt = loop.now();
             askToConfirm(open);
-            open.rivals.forEach((node, rival) -> ask(open, node, rival, this::startAgain));
+            open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open)));
             if (open.rivals.containsKey(shard.replica.leader())) {
                 // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
                 LogResets.giveUpSeat(shard.replica);
@@ -119,6 +153,9 @@ final class LogAudit {
                 if (node != loop.self()) {
                     set.host.send(node, new Message.RepairRequest(shard.id, log.committed().index()));
                     set.host.send(node, new Message.Probe(shard.id, 0));
+                    if (!open.ofRetirement) {
+                        set.host.send(node, new Message.RepairRequest(shard.id, open.last.index()));
+                    }
                 }
             }
         }
@@ -134,15 +171,19 @@ final class LogAudit {
         LogPosition theirs = switch (message) {
             case Message.Ack ack -> ack.synced();
             case Message.RepairResponse response -> response.batch().entries().stream().map(Entry::position)
-                    .filter(each -> each.index() == log.committed().index()).findAny().orElse(null);
+                    .filter(this::isRival).findFirst().orElse(null);
             default -> null;
         };
-        if (doubt != null && theirs != null && theirs.index() <= log.committed().index()) {
-            LogPosition mine = log.position(theirs.index());
-            if (mine != null && !mine.equals(theirs)) {
-                doubt.rivals.put(from, theirs);
-            }
+        if (doubt != null && theirs != null && isRival(theirs)) {
+            doubt.rivals.put(from, theirs);
         }
+    }
+
+    /** Past the commit, an entry gives way by itself only to one of a later term. */
+    private boolean isRival(LogPosition theirs) {
+        LogPosition mine = log.position(theirs.index());
+        return mine != null && !mine.equals(theirs) && (theirs.index() <= log.committed().index()
+                || (doubt != null && !doubt.ofRetirement && mine.term() >= theirs.term()));
     }
 
     private void ask(Doubt open, int claimant, LogPosition position, Runnable signed) {
@@ -162,10 +203,12 @@ final class LogAudit {
         open.requests.forEach(Waits.Wait::wake);
     }
 
-    private void startAgain() {
-        loop.alarm("retired keys had misled this node's replica of " + ReplicaDiagnosis.name(shard.id)
-                + ", which it has dropped and copies again. Someone holds those keys, and clients that reached this node"
-                + " before it heard of their retirement may have been told what never happened");
+    private void startAgain(Doubt proved) {
+        loop.alarm(proved.ofRetirement
+                ? "retired keys had misled this node's replica of " + ReplicaDiagnosis.name(shard.id)
+                        + ", which it has dropped and copies again. Someone holds those keys, and clients that reached this node"
+                        + " before it heard of their retirement may have been told what never happened"
+                : "this node had entries that its shards went on without, as after an accepted loss, so it copies those again");
         set.replaceWithEmpty(shard);
     }
 }
