@@ -1,7 +1,7 @@
 # The tests that the fixes changed, checked by a model that wrote none of them
 
-It read every changed or removed line of the tests, the simulator and the rigs since `b6150dae`, and every line added inside an old test.
-No test file or planted bug was deleted, no planted bug names another check, and no seed was changed.
+It read every changed or removed line of the tests, the simulator and the rigs from `b6150dae` to `17b2512b`, and up to `0f12fdce` also the lines added inside old tests.
+No test file or planted bug was deleted, and no seed was changed. Three tests were renamed, and are below. Three planted bugs name another class, to which their scripts moved.
 
 ## Looser, and made strict again
 
@@ -37,4 +37,16 @@ No test file or planted bug was deleted, no planted bug names another check, and
 | `FeedLeaseTest`, `ReadAheadTest`, `FeedOutageTest`, `ArchiveWaitTest`, `ForwarderTest`, `WorkerTest` | New fixtures or signatures | The same assertions and numbers |
 | `OldDisks`, `OnlyProvenEntries`, `RetiredKeys` | Exceptions for a log that is made again after a loss | They apply only once a script has called `acceptLoss`, which no seed does. |
 | `SimulationTest` | Ordinary seeds need not reach `RUN_SPLIT`. | The landmark is new, and `--resize` must reach it. |
+| `OnlyArchivedIsTrimmed` | A learner may start from a base though the archive lacks an entry. | Only one that never had the entry, and only while a majority of each configuration's voters keep it. No replica may give one up. |
+| `TrimmingTest`, a certificate whose acks are lost | Holds the seals back, in place of a wait of 100 ms | The same assertions |
+| `RetirementTest` | A monitor's revocation exits with 0 beside a stopped node. | A node that is cut off no longer shows it the status ([S7](s7-revoked-key-at-cut-off-node.md)). |
+| `FullDisksTest`, `FailingStoreTest`, `ResumeTest` | Expected failures became assertions. | Stricter |
 | `History`, `Recovery`, torture's `AppendRules` | Fewer excuses | Stricter |
+
+## Changed by that model itself
+
+| Test | Change | Why |
+|---|---|---|
+| `RenewalTest`, a worn connection | Counts the appends that its node got, and not those of all nodes | It failed on a very busy machine, where a late append is also offered to another node. A resend after a renewal goes to the same node, and still counts. |
+| Torture | An HTTPS call gets 10 s, from 4. | A node may take 5 s, so the rig gave up first and the call could not be judged. |
+| `CheckerTest` | Three cases of a node that had not heard of a revocation are gone. | Torture now waits as the command does, so no node is excused. |

@@ -161,7 +161,7 @@ class TrimmingTest {
                 assertEquals(150, ((Reply.FeedPage) feed).events().size());
                 Reply streams = s.ask(member, new Request.Streams(key, Stage.TENANT, 0, "", "", 10));
                 assertEquals(List.of(new StreamHead(Stage.STREAM, 152)), ((Reply.Streams) streams).streams());
-                assertEquals(List.of(), member.boot().alarms());
+                assertEquals(List.of(), member.boot().alarmsEverRaised());
             }
             Future<Checkpoint> proof = s.d.boot().engine().checkpoint(0, cursor.index());
             s.until("a trimmed entry is proved", proof::isDone);
