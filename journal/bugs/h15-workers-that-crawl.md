@@ -8,3 +8,7 @@
 - **Tried.** Sparing saves altogether, as a freeze does, was rejected: each may carry 16 KiB of metadata, so the quota would bound nothing.
 - **Test.** `WorkerTest.batchesGrowAgainForAHandlerWhoseCostIsFixed` and `LivenessFaultsTest.savesOfPositionsHaveAQuotaOfTheirOwn`.
 - **Cost.** A tenant can store twice its quota, half of it as saves.
+- **A bug in the fix.** A model tester, whose part was the clients, found that the second quota was divided by the tenant's shards too, though all of a group's saves go to one. Eight workers
+  on 256 shards got 1.5 saves a second, fell behind and were fenced. Saves now have the whole quota at each node, so a wide tenant that spreads its positions can store that much at each
+  of its leaders. One account for the cluster would need the leaders to agree on it. The test is `LivenessFaultsTest.oneGroupOfAWideTenantMayUseItsWholeQuotaOfSaves`.
+  A worker whose saves do exceed the quota still looks slow, and then dead, to its group.

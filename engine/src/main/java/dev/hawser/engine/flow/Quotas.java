@@ -5,7 +5,7 @@ import dev.hawser.pools.TokenBucket;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The quotas of one shard's tenants. A tenant may run one second ahead of its rate, and then by one append more. */
+/** Tenants' quotas at one shard or node. A tenant may run one second ahead of its rate, and then by one append more. */
 public final class Quotas {
     private static final long BURST_NANOS = 1_000_000_000;
 

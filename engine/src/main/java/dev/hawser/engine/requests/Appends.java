@@ -68,8 +68,6 @@ public final class Appends implements HostedShard.Listener {
     /** Waiting for a leader to be known or ready. */
     private final List<Waits.Wait> parked = new ArrayList<>(0);
     private final Quotas quotas = new Quotas();
-    /** A group reads on only once it has saved, so saves do not compete with events. */
-    private final Quotas saveQuotas = new Quotas();
     private final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
     private long proposedBytes;
     /** Of the last term in which this replica proposed. */
@@ -318,10 +316,11 @@ public final class Appends implements HostedShard.Listener {
         } else if (proposedBytes + unsequenced.weight() > WINDOW_BYTES) {
             append.answer(Reply.Failure.burst(ReplicaDiagnosis.name(shard.id) + " has too many appends in flight"));
         } else if (append.tenant != null
-                && !(PositionSaves.isSave(unsequenced) ? saveQuotas : quotas).spend(append.tenant,
+                && !(PositionSaves.isSave(unsequenced) ? proposals.saveQuotas : quotas).spend(append.tenant,
                         append.bytesPerSecond, unsequenced.weight(), loop.now())) {
             append.refuse(ErrorCode.OVERLOADED,
-                    "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second on this shard");
+                    "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second "
+                            + (PositionSaves.isSave(unsequenced) ? "for saves" : "on this shard"));
         } else {
             EventBatch eventBatch = new EventBatch(firstVersion, loop.platform.wallMillis(), unsequenced);
             append.position = shard.replica.propose(eventBatch);

@@ -21,7 +21,7 @@ public final class PendingAppend extends Pending {
     /** What it counts for in the queue. */
     final long bytes;
     final long expectedVersion;
-    /** The tenant's quota on this shard, or 0. */
+    /** The tenant's quota on this shard, or for a save its whole quota, or 0. */
     final long bytesPerSecond;
 
     /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
@@ -62,7 +62,8 @@ public final class PendingAppend extends Pending {
         this.owner = owner;
         this.bytes = bytes;
         expectedVersion = request.expectedVersion();
-        bytesPerSecond = Math.ceilDiv(owner.bytesPerSecond(), owner.shards().width());
+        bytesPerSecond = Math.ceilDiv(owner.bytesPerSecond(),
+                PositionSaves.isSave(unsequenced) ? 1 : owner.shards().width());
         deadline = loop.platform.nanos() + loop.timeouts.request();
     }
 

@@ -25,6 +25,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -140,6 +141,30 @@ class LivenessFaultsTest {
                     version, List.of(Event.binary("save-" + version, Limits.POSITION_TYPE, new byte[0])));
             assertInstanceOf(Reply.Appended.class, s.ask(s.a, save.apply(0)));
             assertRefused(s.ask(s.a, save.apply(1)), ErrorCode.OVERLOADED);
+        });
+    }
+
+    @Test
+    void oneGroupOfAWideTenantMayUseItsWholeQuotaOfSaves() {
+        Stage.play(5, 10, s -> {
+            AtomicReference<String> key = new AtomicReference<>();
+            s.operator.createTenant("wide", 10, key::set);
+            s.until("it exists", () -> key.get() != null);
+            s.operator.order(new Change.SetQuota("wide", 10_000));
+            s.settle();
+            int saves = 0;
+            Reply reply;
+            do {
+                Request save = new Request.Append(key.get(), "wide", Limits.POSITION_PREFIX + "p", saves, List.of(Event
+                        .binary("save-" + saves, Limits.POSITION_TYPE, new byte[0])
+                        .withMetadata("{}" + " ".repeat(2000))));
+                reply = s.ask(s.a, save);
+                if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.MISROUTED) {
+                    reply = s.ask(s.world.machine(failure.tryNode()), save);
+                }
+            } while (reply instanceof Reply.Appended && ++saves < 100);
+            assertRefused(reply, ErrorCode.OVERLOADED);
+            assertTrue(saves >= 4, "saves: " + saves);
         });
     }
 
