@@ -6,3 +6,5 @@
 - **Fix.** What no longer verifies is begun again. It still refuses a file that is not an export, or is another tenant's.
 - **Test.** `ArchiveVerdictsTest.aProvenTenantRetiredKeysAndHalfARotationAreEachJudged`.
 - **Cost.** None.
+- **A variant.** Another model tester resumed with a tenant's own profile, which no rotation rewrites, and got a file that the current root refuses. The partial file is now also judged by the
+  key floors in the routes that the client has just had proved. The test is `UnevenWorkTest.anExportStartsAgainAfterARotationThatItsProfileHasNotHeardOf`. A put-back is [another](export-lock-and-put-back.md).

@@ -25,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +70,7 @@ public final class ExportCommand extends HawserCommand {
                 // Another export may have finished meanwhile, even with the very file that is open here.
                 requireNoOut();
                 OwnerOnly.tighten(partial);
-                checker = write(new Exporter(client, tenant), TrustRoots.ofProfile(profilePath()), file,
-                        partial);
+                checker = write(client, file, partial);
                 file.force(true);
                 requireNoOut();
                 Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
@@ -89,10 +89,14 @@ public final class ExportCommand extends HawserCommand {
         }
     }
 
-    private ExportChecker write(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
+    private ExportChecker write(HawserClient client, FileChannel file, Path partial)
             throws IOException, InterruptedException {
+        Exporter exporter = new Exporter(client, tenant);
+        TrustRoot root = TrustRoots.ofProfile(profilePath());
         OutputStream sink = Channels.newOutputStream(file);
-        ExportChecker checker = file.size() == 0 ? null : resume(exporter, root, file, partial);
+        ExportChecker checker = file.size() == 0
+                ? null
+                : resume(exporter, TrustRoots.updated(root, Objects.requireNonNull(client.provenMap())), file, partial);
         if (checker == null) {
             checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
             file.truncate(0);

@@ -1,5 +1,6 @@
 package dev.hawser.cli.proofs;
 
+import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
@@ -7,6 +8,7 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,8 +19,11 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Makes a trust root of whatever a user has: {@code trust.root}, a profile, {@code ca.pem}, the genesis or the id. */
 public final class TrustRoots {
@@ -78,6 +83,18 @@ public final class TrustRoots {
     static TrustRoot ofProfile(Path file) throws IOException {
         Profile profile = Profile.load(file);
         return TrustRoot.of(Hash.parse(profile.cluster()), profile.retirements());
+    }
+
+    /** With the keys that signed routes retire as well. Only an operator's own profile is rewritten when keys are. */
+    static TrustRoot updated(TrustRoot root, ClusterMap proven) {
+        Retirements known = root.retirements();
+        Map<Integer, Long> floors = new HashMap<>(known.keyFloors());
+        IntStream.rangeClosed(1, proven.nodes().size()).filter(node -> proven.keyFloor(node) > known.keyFloor(node))
+                .forEach(node -> floors.put(node, proven.keyFloor(node)));
+        return TrustRoot.of(clusterOf(root),
+                new Retirements(known.version(), known.authorityFloor(), floors, known.authorityKeys(),
+                        known.directoryMembers(), known.directoryGeneration(), known.routesVersion(),
+                        known.shardSigners()));
     }
 
     private static TrustRoot firstAuthority(Path file, byte[] pem) {

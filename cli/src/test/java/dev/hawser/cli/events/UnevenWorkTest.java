@@ -138,6 +138,16 @@ class UnevenWorkTest {
     }
 
     @Test
+    void anExportStartsAgainAfterARotationThatItsProfileHasNotHeardOf() throws IOException {
+        Path out = halfExported("rotated");
+        Path own = dir.resolve("own.profile");
+        cluster.hawser(0, "credential", "create", "rotated", "--out", own.toString());
+        cluster.hawser(0, "keys", "rotate", "--all");
+        cluster.as(own, 0, "export", "rotated", "--out", out.toString());
+        cluster.hawser(0, "verify", out.toString());
+    }
+
+    @Test
     void anExportWhoseEntriesAPutBackHasLostStartsAgain() throws Exception {
         cluster.hawser(0, "tenant", "create", "lost");
         cluster.nodes.stopAll();
