@@ -37,6 +37,7 @@ public final class EventLines {
     private record Raw(long number, byte[] bytes) {}
 
     private final Lines lines;
+    private final List<String> ignored;
     private final List<String> known;
     private final String ignoreOption;
     private final Executor executor;
@@ -47,11 +48,12 @@ public final class EventLines {
     private boolean inLull;
 
     /**
-     * @param ignored other fields than an event's, which are otherwise refused
+     * @param ignored fields to leave out. Any but an event's own are otherwise refused.
      * @param ignoreOption how the caller names those
      */
     public EventLines(Lines lines, List<String> ignored, String ignoreOption, Executor executor) {
         this.lines = lines;
+        this.ignored = ignored;
         this.ignoreOption = ignoreOption;
         this.executor = executor;
         known = Stream.concat(FIELDS.stream(), ignored.stream()).toList();
@@ -131,7 +133,7 @@ public final class EventLines {
         EventFields event = new EventFields();
         BodyReader.Fields fields = body.object("the line", known);
         for (String field = fields.next(); field != null; field = fields.next()) {
-            switch (field) {
+            switch (ignored.contains(field) ? "" : field) {
                 case "tenant" -> tenant = body.stringOrNumber(field);
                 case "stream" -> stream = body.stringOrNumber(field);
                 case "id" -> event.id = body.stringOrNumber(field);

@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -83,6 +84,16 @@ class ImportAndListTest {
         assertEquals("0", cluster.post(1, key, "/v1/import", "").text("events"));
         assertEquals(IntStream.range(0, 3000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(), cluster
                 .get(2, key, "/v1/tenants/moved/streams/s0/events?limit=1000").json().findValuesAsText("id"));
+    }
+
+    @Test
+    void anIgnoredFieldIsLeftOutThoughAnEventCouldHaveIt() {
+        String key = cluster.tenant("bare", 1);
+        assertEquals(200, cluster.post(1, key, "/v1/import?ignore=metadata,type",
+                lines("bare", 0, 1).replace("}", ", \"type\": \"T\", \"metadata\": {\"card\": 1}}")).status());
+        JsonNode event = cluster.get(1, key, "/v1/tenants/bare/streams/s0/events").json().get("events").get(0);
+        assertEquals("", event.get("type").asText());
+        assertFalse(event.has("metadata"));
     }
 
     @Test
