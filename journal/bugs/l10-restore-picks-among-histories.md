@@ -16,6 +16,8 @@
     and the flushed events went with it. A branch with nothing dated of its own must now be named.
   - A certificate by members that only the abandoned directory had seated was called damage.
 - **Still unseen.** A loss in the seconds between a recovery and that volume. The restore then has what was given up, and lacks nothing that was flushed.
+  The archive is then byte for byte that of a cluster which was lost before the recovery, so no restore can tell. Only a cluster that served nothing until the store had its mark would
+  avoid it. A put-back looks like any restart of all nodes, so each of those would then wait for the store. That was not chosen, and `AbandonedArchiveTest` has the expected failure.
 - **Test.** `ForkTest`, and `RestoreTest.anOrderThatTheOldClusterTookAfterARestoreIsASecondHistory`.
 - **Cost.** A restore after such a recovery needs `--history`. A full check reads every certificate. `--quick` lists them all, and reads them only if their count is not that of
   one chain. Each older era's directory is replayed. Each new leader lists once, and cuts one small volume while an abandoned branch is longer than its own.

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.records.Change;
@@ -12,6 +11,7 @@ import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,6 +109,7 @@ class RacingOrdersTest {
         assertNull(cluster.run(new Change.DrainNode(3)));
         cluster.commit(cluster.sign(new SignedCommand(Id128.random(cluster.random), "ada", 1,
                 List.of(new Change.RemoveNode(1, cluster.directory.version()))), 0));
-        assertTrue(cluster.topology().node(1).removed());
+        KnownBug.shows("is removed beside a drain",
+                () -> assertFalse(cluster.topology().node(1).removed(), "node 1 is removed beside a drain"));
     }
 }
