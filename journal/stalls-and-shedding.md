@@ -103,4 +103,4 @@ So where light tenants alone can fill a node, the heaviest still wait out their 
 `bench/press/run` on 32 cores, once, 4 s for each of 35 scenarios: **no crash and no failed call, but the neighbour met the latency limit in only 12,** one of them idle. In the rest its p99 was 25 to 158 ms.
 
 Three switches were then priced on seven scenarios, one run each: a thread of its own for accepting; a caller's slice fixed at 1 ms; and both, at 0.25 ms. None brought more than one within the limit.
-The collector took up to an eighth of the time, in pauses of up to 44 ms. Most of the slow HTTPS scenarios also have the node close thousands of connections a second. **We did not find the cause.**
+The collector took up to an eighth of the time, in pauses of up to 44 ms. Most of the slow HTTPS scenarios also have the node close thousands of connections a second. [One cause](bugs/k16-new-connections-read-out-of-turn.md) was found later.

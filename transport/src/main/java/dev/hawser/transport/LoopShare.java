@@ -61,6 +61,11 @@ public final class LoopShare {
         }
         Valve valve = share.new Valve(channel, caller);
         channel.pipeline().addFirst(valve);
+        // Otherwise a caller that keeps connecting would have a read out of turn for each connection.
+        Reader reader = share.readers.get(caller);
+        if (reader != null) {
+            valve.parkIfBehind(reader);
+        }
         return valve;
     }
 
@@ -175,7 +180,13 @@ public final class LoopShare {
             callersNanos += spent;
             reader.spentNanos += spent;
             reader.reads++;
-            if (!parked && !context.isRemoved() && (reader.spentNanos > sliceNanos || !reader.parked.isEmpty())) {
+            if (!context.isRemoved()) {
+                parkIfBehind(reader);
+            }
+        }
+
+        private void parkIfBehind(Reader reader) {
+            if (!parked && (reader.spentNanos > sliceNanos || !reader.parked.isEmpty())) {
                 reader.parked.add(this);
                 park(true);
             }

@@ -32,6 +32,7 @@ class LoopShareTest {
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Integer> hogReadsWaitedFor = new CompletableFuture<>();
     private final int[] readsOf = new int[HOG_CONNECTIONS];
+    private final List<Channel> joined = new ArrayList<>();
     private int sinceNeighbourAsked = -1;
 
     @Test
@@ -92,6 +93,52 @@ class LoopShareTest {
             dialled.complete(null);
             stop(loop);
         }
+    }
+
+    @Test
+    void aCallerThatIsBehindGetsNoReadOutOfTurnByConnectingAgain() throws Exception {
+        EventLoopGroup loop = Sockets.loops("test", 1);
+        CompletableFuture<List<Boolean>> reading = new CompletableFuture<>();
+        try {
+            InetSocketAddress address = (InetSocketAddress) Sockets
+                    .listen(loop, "a test", "127.0.0.1:0", new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            joined.add(channel);
+                            if (joined.size() == 3) {
+                                reading.complete(joinAfterASlowRead());
+                            }
+                        }
+                    }).localAddress();
+            for (int i = 0; i < 3; i++) {
+                sockets.add(new Socket(address.getAddress(), address.getPort()));
+            }
+            assertEquals(List.of(false, false, true), reading.get(60, TimeUnit.SECONDS));
+            CompletableFuture<Void> resumed = new CompletableFuture<>();
+            loop.scheduleWithFixedDelay(() -> {
+                if (joined.stream().allMatch(channel -> channel.config().isAutoRead())) {
+                    resumed.complete(null);
+                }
+            }, 0, 1, TimeUnit.MILLISECONDS);
+            resumed.get(60, TimeUnit.SECONDS);
+        } finally {
+            stop(loop);
+        }
+    }
+
+    /** In one round: the hog overruns its slice, and then it and the neighbour connect. Returns which are read. */
+    private List<Boolean> joinAfterASlowRead() {
+        Channel busy = joined.get(0);
+        LoopShare.join(busy, "hog");
+        busy.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) throws InterruptedException {
+                Thread.sleep(10);
+            }
+        }).fireChannelRead("bytes");
+        LoopShare.join(joined.get(1), "hog");
+        LoopShare.join(joined.get(2), "neighbour");
+        return joined.stream().map(channel -> channel.config().isAutoRead()).toList();
     }
 
     @Test
