@@ -11,3 +11,20 @@
 - **Tests.** `StandingAsideTest.aMajorityThatRestartsBesideTwoFullDisksDoesNotWaitOutAHopelessTerm` and `norDoesOneWhoseEmptyMemberRestartsAgainBeforeItHasStoodAside`.
 - **Cost.** None. A leader still keeps its term for 3 s.
 - The logs of the five machines are gone, so we cannot say that they met it.
+
+## The rest is the outage and the start of the JVMs
+
+Five nodes with 32 shards and an archive shared four cores with their load, which is about as crowded as the five machines were. A power cut was a silent cut of the links and a kill. Each row is one fault, before the fix.
+
+| Fault | Longest stall | Until the processes were started | Until the last had opened its store | Rest |
+|---|---|---|---|---|
+| Three of five | 15.3 s | 4.0 s | 5 s | 6 s |
+| All five | 18.1 s | 5.3 s | 8 s | 5 s |
+| One, beside two full disks | 11.1 s | 5.3 s | 2 s | 4 s |
+| The same | 8.0 s | 2.2 s | 4 s | 2 s |
+
+The nodes reported 1 to 8% of room. In the last part their logs show only elections and their first commits. Real machines must also boot.
+
+In the simulator, which has no lack of cores, 254 seeds cut the power of three to five nodes, some with an emptied disk. The restarted nodes' messages were then up to 3 s late, for up to 30 s. Every shard took writes within 6 s of the end of that.
+
+**Wrong guesses.** The doubled waits after terms without a leader can reach 19 s, but no seed waited that long. And a first sweep stalled for good only because its load was more than the simulator's tiny store can write.

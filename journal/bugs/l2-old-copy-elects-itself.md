@@ -19,3 +19,5 @@
   `keep-a-copy-left-behind` and `serve-when-outvoted` have scripts in `OldCopiesTest`. Callers are in that class and in `PeerLinksTest`.
 - **Cost.** A shard of one or two members serves 3 s later after each start, the first included. In a move it waits for the new nodes, or for a vouch. One lying peer can
   make such a shard wait for a vouch too. A follower that lags a whole move refuses token reads until it has caught up.
+- **Witnesses of the release before,** by reading. They answer as voters would. What they grant, a new witness would grant too, so nothing unsafe follows. They refuse if they hold an entry that the candidate lost in a power cut.
+  The shard then waits until that node is upgraded, or for a vouch. The candidate cannot tell that refusal from a true objection, so only the witness can mend it.
