@@ -138,7 +138,7 @@ class HttpsTrustTest {
             caller.assertRefuses(dir, new TlsKey(kept.key(), List.of(kept.chain().getFirst(), authority.ca())));
         }
         TlsKey removed = issue(authority, 17, 61);
-        KnownBug.shows("is believed", () -> assertThrows(SSLHandshakeException.class,
+        KnownBug.shows("nothing was thrown", () -> assertThrows(SSLHandshakeException.class,
                 () -> callWithRootsAlone(removed), "a removed node is believed"));
     }
 

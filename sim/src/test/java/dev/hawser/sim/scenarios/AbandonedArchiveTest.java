@@ -54,7 +54,8 @@ class AbandonedArchiveTest {
             List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot(), true));
             s.leader(s.nodes);
             // Until the new leader's volume is there, the archive is that of a cluster that was lost before the recovery.
-            KnownBug.shows("nothing was thrown", () -> assertThrows(ForkException.class, () -> cut(s)));
+            KnownBug.shows("what was given up",
+                    () -> assertTrue(cut(s).end().index() < end + 20, "it restores what was given up"));
             archivist.flushAll();
             assertTrue(assertThrows(ForkException.class, () -> cut(s)).fork().contains("no event since the fork"));
 
