@@ -1,0 +1,11 @@
+# T1: torture excused most calls that failed during planned work
+
+- **Found by.** Models' reading of the checks.
+- **How it showed.** "No copy makes an append fail" judged only the Java client's appends, during moves, drains, additions and rotations. It exempted reads,
+  HTTPS, removals, repairs, the large scenarios, every `overloaded`, and any call that outlasted its step.
+- **Fix.** A step records when only planned work is under way (`Line.Planned`), and the next fault waits for the calls that began meanwhile. `PlannedWorkRules` judges appends
+  and reads, through Java and HTTPS. `overloaded` passes only if the rig itself found the machine full (`MachineWatch`), and the work did not fill it.
+  [The manual](../../docs/internals/torture.md#planned-work) lists what is still not judged, and why.
+- **What then failed.** [An HTTPS append got 504 although its leader answered](https-504-with-no-fault.md).
+- **Test.** The cases of `Rule.DISTURBED` in `CheckerTest`. `TortureTest` requires that some calls were judged.
+- **Cost.** An HTTPS call of the rig waits 10 s, not 4, so that a node's own 5 s end first.
