@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param shards by id, each as its leader says, if that uses this location
  * @param isWhole whether every shard is among them
  * @param directoryVersion the newest that a node has read back from the archive
+ * @param hasDirectory whether that is the cluster's newest
  */
 public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<Integer, NodeArchive> nodes,
-        Map<Integer, NodeArchive.Shard> shards, boolean isWhole, long directoryVersion) {
+        Map<Integer, NodeArchive.Shard> shards, boolean isWhole, long directoryVersion, boolean hasDirectory) {
     public static ArchiveSummary of(ClusterStatus status) {
         Map<Integer, NodeArchive> nodes = new TreeMap<>();
         Map<Integer, NodeArchive.Shard> shards = new TreeMap<>();
@@ -31,24 +32,20 @@ public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<In
         current.keySet().removeIf(node -> Objects.requireNonNull(status.reports().get(node)).directoryVersion() < status
                 .directory().version());
         ArchiveLocation location = commonest(current.isEmpty() ? nodes : current, NodeArchive::location);
-        nodes.forEach((node, archive) -> archive.shards().stream()
-                .filter(replica -> Objects.equals(archive.location(), location)
-                        && speaksFor(status, node, replica.shard()))
-                .forEach(replica -> shards.merge(replica.shard(), replica, ArchiveSummary::furthest)));
+        Map<Integer, NodeArchive> aware = new TreeMap<>(nodes);
+        aware.values().removeIf(archive -> !Objects.equals(archive.location(), location));
+        aware.forEach((node, archive) -> archive.shards().stream()
+                .filter(replica -> speaksFor(status, node, replica.shard()))
+                .forEach(replica -> shards.put(replica.shard(), replica)));
+        long directoryVersion = aware.values().stream().mapToLong(NodeArchive::directoryVersion).max().orElse(0);
         return new ArchiveSummary(location, Objects.requireNonNullElse(commonest(nodes, NodeArchive::era), 0), nodes,
-                shards,
-                shards.size() == status.shards().size(),
-                nodes.values().stream().mapToLong(NodeArchive::directoryVersion).max().orElse(0));
+                shards, shards.size() == status.shards().size(), directoryVersion,
+                directoryVersion >= status.directory().version());
     }
 
-    /** One that is catching up may know of less than there is. */
+    /** A deposed leader may know of less than there is. */
     private static boolean speaksFor(ClusterStatus status, int node, int shard) {
-        return shard != Shards.DIRECTORY && status.topology().hasShard(shard) && status.shard(shard).isRecovered(node);
-    }
-
-    private static NodeArchive.Shard furthest(NodeArchive.Shard one, NodeArchive.Shard other) {
-        return Comparator.comparingLong(NodeArchive.Shard::archived)
-                .thenComparingLong(NodeArchive.Shard::waitingMillis).compare(one, other) >= 0 ? one : other;
+        return shard != Shards.DIRECTORY && status.topology().hasShard(shard) && status.shard(shard).leader() == node;
     }
 
     private static <T> @Nullable T commonest(Map<Integer, NodeArchive> nodes, Function<NodeArchive, @Nullable T> part) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The archive in {@code status} and {@code archive status}. Scripts rely on these names.
  *
  * @param url null if there is no archive
- * @param lagBytes null, as is {@code lagSeconds}, while some shard has no leader to measure it
+ * @param lagBytes null, as is {@code lagSeconds}, while some shard has no leader to measure it, or only the directory lags
  * @param daysOfDiskLeft on {@code fullestNode}, if nothing more were trimmed; null while no log grows
  */
 public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int era, long bytes, @Nullable Long lagBytes,
@@ -20,7 +20,8 @@ public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int e
     public static ArchiveLine of(ArchiveSummary archive) {
         ArchiveLocation location = archive.location();
         Integer fullest = archive.fullest();
-        boolean known = location == null || archive.isWhole();
+        // The directory's lag is not measured, and none must mean that a restore would lose nothing.
+        boolean known = location == null || (archive.isWhole() && (archive.hasDirectory() || archive.lagSeconds() > 0));
         return new ArchiveLine(location == null ? null : location.url(),
                 location == null || !location.isS3() ? null : location.endpoint(), archive.era(), archive.bytes(),
                 known ? archive.waitingBytes() : null, known ? archive.lagSeconds() : null, archive.archivedEntries(),
@@ -41,7 +42,7 @@ public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int e
 
     private String lag() {
         if (lagSeconds == null || lagBytes == null) {
-            return " or more. Its lag is not known, since some shard has no leader that uses it.";
+            return " or more. Its lag is not known: it lacks the directory's newest entries, or some shard has no leader that uses it.";
         }
         return lagSeconds == 0 && lagBytes == 0
                 ? ", with no lag."

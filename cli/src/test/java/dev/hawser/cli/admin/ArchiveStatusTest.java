@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.engine.Engine;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,24 @@ class ArchiveStatusTest {
                 return lag.isNull();
             });
             cluster.awaitSaying("lag is not known");
+        }
+    }
+
+    /** A restore would bring back a key whose revocation it lacks. */
+    @Test
+    void anOrderThatIsNotArchivedIsNotSaidToBeNoLag(@TempDir Path dir) throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 1, Map.of())) {
+            cluster.ok("archive set " + dir.resolve("archive"));
+            cluster.ok("archive flush");
+            cluster.awaitSaying("with no lag");
+
+            Files.move(dir.resolve("archive"), dir.resolve("unmounted"));
+            cluster.ok("tenant create late");
+            assertTrue(lag(cluster).isNull());
+            cluster.awaitSaying("lacks the directory's newest");
+
+            Files.move(dir.resolve("unmounted"), dir.resolve("archive"));
+            cluster.awaitSaying("with no lag");
         }
     }
 

@@ -61,6 +61,8 @@ public final class Archiver {
     private static final int MOST_DOUBLINGS = 8;
     /** Keeps a leader from queueing more at its members than they can check before it gives up. */
     private static final int MOST_PROPOSALS = 16;
+    /** What an entry counts for in the lag until it has been measured: about that of one small event. */
+    private static final long UNMEASURED_BYTES = 256;
 
     private final Loop loop;
     private final ShardSet shards;
@@ -319,9 +321,12 @@ public final class Archiver {
         long committed = shard.committed();
         Unarchived.Look last = backlog.look;
         long known = backlog.published != null ? backlog.published.end().index() : newest == null ? 0 : last.after();
-        if (backlog.isLooking || (known < 0
-                ? loop.now() - backlog.ledSince < RETRY_NANOS
-                : last.after() == known && last.size().through() >= committed)) {
+        long now = loop.now();
+        if (backlog.isLooking || (known < 0 && now - backlog.ledSince < RETRY_NANOS)) {
+            return;
+        }
+        if (known >= 0 && last.after() == known && last.size().through() >= committed) {
+            backlog.lookedAt = now;
             return;
         }
         backlog.isLooking = true;
@@ -332,6 +337,7 @@ public final class Archiver {
             backlog.isLooking = false;
             if (look != null) {
                 backlog.look = look;
+                backlog.lookedAt = now;
                 takeTurn(shard.id);
             }
         });
@@ -453,10 +459,18 @@ public final class Archiver {
     }
 
     private ArchiveReport.Shard report(HostedShard shard, Unarchived backlog) {
-        ArchiveCertificate newest = shard.replica.log().archived();
+        RaftLog log = shard.replica.log();
+        ArchiveCertificate newest = log.archived();
+        Unarchived.Size size = backlog.look.size();
+        // Any entry since the last look may be an event, but for the newest control entry.
+        long unmeasured = Math.max(0,
+                shard.committed() - size.through() - (log.committedControlIndex() > size.through() ? 1 : 0));
         return new ArchiveReport.Shard(shard.id, newest == null ? null : newest.statement(),
                 loop.store.trims().trimmed(shard.id),
-                backlog.published == null ? 0 : backlog.published.totals().bytes(), backlog.look.size().bytes(),
-                waitingMillis(backlog));
+                backlog.published == null ? 0 : backlog.published.totals().bytes(),
+                size.bytes() + unmeasured * UNMEASURED_BYTES,
+                unmeasured == 0 || backlog.look.hasEvent()
+                        ? waitingMillis(backlog)
+                        : Math.max(1, TimeUnit.NANOSECONDS.toMillis(loop.now() - backlog.lookedAt)));
     }
 }

@@ -50,6 +50,8 @@ final class Unarchived {
 
     final List<Flush> flushes = new ArrayList<>();
     Look look = Look.withNoEvent(-1, 0);
+    /** When that look last covered all that was committed. */
+    long lookedAt;
     @Nullable
     Proposal proposal;
     /** The base of the newest certificate that has been read back from the store. */

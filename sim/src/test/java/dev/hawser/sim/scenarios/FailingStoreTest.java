@@ -362,6 +362,23 @@ class FailingStoreTest {
         });
     }
 
+    /** A leader looks at its log only once a second, and less often if it is busy. */
+    @Test
+    void anEventLagsAsSoonAsItIsAcknowledged() {
+        play((s, archivist) -> {
+            for (int round = 0; round < 3; round++) {
+                s.run(60 * SECOND);
+                commit(s, s.newAppend());
+                ArchiveReport.Shard shard = report(s, s.leader(members(s))).shards().getFirst();
+                assertTrue(shard.waitingBytes() > 0 && shard.waitingMillis() > 0 && shard.waitingMillis() < 2000,
+                        shard::toString);
+                archivist.flushAll();
+                shard = report(s, s.leader(members(s))).shards().getFirst();
+                assertEquals(0, shard.waitingBytes() + shard.waitingMillis());
+            }
+        });
+    }
+
     /** The sizes of a node's other entries say nothing of these. */
     @Test
     void theLagIsTheSizeOfTheEntriesThatWait() {
