@@ -59,6 +59,7 @@ public final class Worker implements AutoCloseable {
     /** Never used again once it has left the roster. That is the fence. */
     private long id = newId();
     private boolean joined;
+    /** Of the last group that it saw, or 0. That outlasts a reset, so that a deletion is never taken for a new name. */
     private long founded;
     private Roster roster = Roster.NONE;
     /** Between the saved position and this, every event is handled. */
@@ -363,7 +364,7 @@ public final class Worker implements AutoCloseable {
             goBackTo(saved);
         }
         roster = now;
-        founded = now.founded();
+        founded = now.founded() == 0 ? founded : now.founded();
         joined = now.has(id);
         done.catchUp(saved, slot -> true);
         unsaved = unsaved && ahead(saved, this::owns).findAny().isPresent();

@@ -112,6 +112,17 @@ class WorkerTest extends GroupFixture {
     }
 
     @Test
+    void aDeletionStopsAWorkerThatHasYetToRejoinAfterAReset() {
+        Worker worker = join();
+        feeds.positions("acme").reset("mailer", false);
+        losesSaves = true;
+        run(1, List.of(worker));
+        losesSaves = false;
+        assertTrue(feeds.positions("acme").delete("mailer"));
+        assertEquals(ErrorCode.VERSION_CONFLICT, assertThrows(HawserException.class, worker::save).code());
+    }
+
+    @Test
     void workersOfOtherTypesAreRefused() {
         join();
         assertEquals(ErrorCode.BAD_REQUEST, assertThrows(HawserException.class,
