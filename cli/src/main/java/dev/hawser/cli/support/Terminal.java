@@ -82,7 +82,7 @@ public final class Terminal {
         return out;
     }
 
-    /** The pipe that standard output leads into, or null. */
+    /** The pipe or socket that standard output leads into, or null. */
     public @Nullable OutputPipe pipe() throws IOException {
         return ofProcess ? OutputPipe.ofProcess() : null;
     }

@@ -20,6 +20,7 @@ import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.testkit.Programs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -170,6 +171,29 @@ class ReadFeedTest {
         String rest = pipedInto("cat");
         assertTrue(rest.contains("303\n") && rest.endsWith("600\n") && !rest.contains("100\n"), rest);
         assertEquals("", hawser(0, "read", "headed", "--position", "p"));
+    }
+
+    /** Node.js and ksh join processes by sockets. */
+    @Test
+    void aPositionCountsOnlyWhatASocketsReaderTook() throws Exception {
+        hawser(0, "tenant", "create", "socket");
+        client.append("socket", "s", IntStream.rangeClosed(1, 9).mapToObj(ReadFeedTest::event).toList());
+        String leavesAtTheThird = """
+                import socket, subprocess, sys
+                ours, its = socket.socketpair()
+                command = subprocess.Popen(sys.argv[1:], stdout=its)
+                its.close()
+                print(ours.recv(2, socket.MSG_WAITALL).decode(), ours.recv(1, socket.MSG_PEEK).decode(), end="")
+                ours.close()
+                command.wait()
+                """;
+        for (String option : List.of("position", "group")) {
+            ProcessBuilder reader = cluster.process("read", "socket", "--raw", "--" + option, option);
+            reader.command(Stream.concat(Stream.of(Programs.findOrSkip("python3"), "-c", leavesAtTheThird),
+                    reader.command().stream()).toList());
+            assertEquals("12 3", reader.start().inputReader().readAllAsString());
+            assertEquals("3456789", hawser(0, "read", "socket", "--raw", "--position", option));
+        }
     }
 
     private static String pipedInto(String... reader) throws IOException, InterruptedException {
