@@ -8,4 +8,4 @@
 - **During the faults,** `moves` stalled for at most 1.7 s once that start was over. `frames-in-flight` showed [hand-overs over slow links](hand-overs-on-slow-links.md), which are fixed.
 - **On 8 cores** `moves` fails appends, and on 32 none. [That machine is full before the fault begins](../a-crowded-machine.md).
 - **With the fixes,** on six cores, `moves` ran once with seed 2702, 7 nodes, 384 shards and 200 appends a second. The rotation ended, and one append failed, in a stall of 10.5 s. The nodes reported no core to spare, and a commit took 600 to 800 ms.
-  A successor has 300 ms before others stand, so that shard's hand-over was contested. It took about five terms, with two of its voters hearing everything 2 s late. A longer wait for a successor while nodes are congested was not tried.
+  That shard's hand-over was contested. It took about five terms, with two of its voters hearing everything 2 s late. [The simulator showed why](slow-elections-never-end.md), and that is fixed.

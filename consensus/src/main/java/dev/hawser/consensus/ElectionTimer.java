@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ElectionTimer {
     private static final int MAX_BACKOFF_STEPS = 3;
-    private static final int MAX_TERM_BACKOFF_STEPS = 4;
+    private static final int MAX_TERM_BACKOFF_STEPS = 5;
     private static final int MAX_INTERRUPTION_STEPS = 8;
 
     private record Deferred(Message.VoteRequest voteRequest, long at) {}
@@ -50,9 +50,8 @@ final class ElectionTimer {
         heardAt = host.now();
         if (replica.term() > 0) {
             // An election may be under way, and its winner not yet in anyone's heartbeat.
-            // Each term that ends without a leader doubles the wait, so a round fits in it however slow the nodes are.
-            long leaderless = Math.clamp(replica.term() - replica.log.last().term() - 1, 0, MAX_TERM_BACKOFF_STEPS);
-            holdUntil(host.now() + withJitter(host.timing().failure() << leaderless));
+            long wait = Math.max(host.timing().failure(), round());
+            holdUntil(host.now() + withJitter(wait) + Math.max(0, host.resendAfter() - wait));
         }
     }
 
@@ -122,12 +121,19 @@ final class ElectionTimer {
         if (!gaveWay && campaign != null && campaign.givesWayTo(ballot)) {
             gaveWay = true;
             campaign = null;
+            // Were it to stand again too soon, the pre-votes on their way would have it begin the term beside that rival.
+            holdAtLeast(Math.max(round(), host.resendAfter()) + rank() * stagger());
         }
         if (!yielded) {
             yielded = true;
-            long time = host.now() + host.timing().retry() + rank() * stagger();
-            holdUntil(waiting && standAt - time > 0 ? standAt : time);
+            holdAtLeast(host.timing().retry() + rank() * stagger());
         }
+    }
+
+    /** Each term without a leader doubles this wait, so a round of votes fits in it however slow the nodes are. */
+    private long round() {
+        return host.timing().retry() << Math.clamp(replica.term() - replica.log.last().term(), 0,
+                MAX_TERM_BACKOFF_STEPS);
     }
 
     /** The candidate that this replica would wait for may not win: its log is older than this one's, or it is down. */
@@ -262,6 +268,11 @@ final class ElectionTimer {
     private void holdUntil(long time) {
         waiting = true;
         standAt = time;
+    }
+
+    private void holdAtLeast(long nanos) {
+        long time = host.now() + nanos;
+        holdUntil(waiting && standAt - time > 0 ? standAt : time);
     }
 
     /** Without a majority that counts, everyone must vote, which after a restart is slow, so the gaps are wider. */

@@ -1,6 +1,7 @@
 package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.consensus.HandOver;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -14,8 +15,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 /** Members that are still copying a shard, or keep up with a busy one and are always some way behind it. */
 class SlowMembersTest {
-    private static void delay(Stage s, long nanos, IntPredicate receivers) {
-        s.network.filter((from, to, message) -> {
+    /** Returns what ends the delay. */
+    private static Runnable delay(Stage s, long nanos, IntPredicate receivers) {
+        return s.network.filter((from, to, message) -> {
             if (receivers.test(to)) {
                 from.later(nanos, () -> s.deliver(from.machine, s.world.machine(to), message));
             }
@@ -97,6 +99,35 @@ class SlowMembersTest {
             s.within(100 * MILLI, "another leads", () -> s.anyLeads(s.c, s.d, s.e));
             s.a.disk.setCapacity(Long.MAX_VALUE);
             s.network.lag(s.a, s.b, 0);
+        });
+    }
+
+    /** Each split is seen by all at once, so they stand together again. One that gives way must outwait its own pre-votes. */
+    @Test
+    void anElectionEndsThoughEveryMessageTakesLongerThanARetry() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            delay(s, 350 * MILLI, _ -> true);
+            s.a.kill();
+            s.within(10 * SECOND, "another leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+        });
+    }
+
+    /** The leader's heartbeat overtakes its resignation, so the others stand before they know whom it named. */
+    @Test
+    void aHandOverAmongCongestedNodesTakesOneTerm() {
+        Stage.play(Shape.plain(6, 5, 6), s -> {
+            s.run(5 * SECOND);
+            // A node with a stopped disk says that work is queueing. This one has a copy of the directory to write.
+            s.nodes.getLast().stallDisk(true);
+            s.operator.createTenant("globex", 1, _ -> {});
+            s.run(SECOND);
+            List<Runnable> ends = List.of(delay(s, 700 * MILLI, Stage.ids(s.a, s.b, s.c)::contains),
+                    delay(s, 2 * SECOND, Stage.ids(s.d, s.e)::contains));
+            long term = s.replica(s.a).term();
+            HandOver.of(s.replica(s.a)).start(s.b.node, false);
+            assertEquals(term + 1, s.replica(s.leader(List.of(s.a, s.b, s.c, s.d, s.e))).term());
+            ends.forEach(Runnable::run);
         });
     }
 }
