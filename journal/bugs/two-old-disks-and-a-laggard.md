@@ -10,3 +10,4 @@
   it can be removed while it is down, and come back unaware.
 - **Test.** `OldCopiesTest.twoOldCopiesAndAMemberThatMissedTheGrowthToFiveElectNobody`, and the planted `three-are-not-few` and `vote-without-listening`.
 - **Cost.** A shard of three members serves 3 s later after a restart of two or all. In a move it then waits for the new nodes too, or for a vouch. One lying peer can make it wait for a vouch.
+  A second model tester of the core met that wait, with a new node that was down. It stays, as an expected failure in `OldCopiesTest`: that node alone could say whether the move ended and the shard then grew.

@@ -69,6 +69,24 @@ class OldCopiesTest {
         });
     }
 
+    /** A known bug: they cannot tell that from the play in which two of them are old copies. */
+    @Test
+    void threeVotersThatRestartWhileMovingToADeadNodeComeBackByThemselves() {
+        Stage.play(Shape.plain(5, 3, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
+            s.recover();
+            s.d.kill();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.d));
+            s.until("the move begins", () -> s.world.history.configuration(0).target() == 1);
+            List<Machine> members = List.of(s.a, s.b, s.c);
+            members.forEach(Machine::kill);
+            members.forEach(Machine::start);
+            KnownBug.shows("a member leads", () -> s.until("a member leads", () -> s.anyLeads(s.a, s.b, s.c)));
+            s.d.start();
+            s.commit();
+        });
+    }
+
     /** Until then it is a cluster of its own, which no rule can prevent: that is a known bug. */
     @Test
     void aCopyThatHasGoneOnAloneStopsOnceItHearsItsPeers() {
