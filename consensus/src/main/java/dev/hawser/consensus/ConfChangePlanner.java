@@ -45,9 +45,11 @@ final class ConfChangePlanner {
         }
         Configuration seated = seated();
         boolean learning = !current.joint() && current.target() > current.generation();
-        return mayStep && learning && seated.equals(current) && incomingAreFit() && isOnRecord() && oldMayGo()
-                ? configuration(current.generation(), current.voters(), current.target(), current.incoming(), true)
-                : seated;
+        return mayStep && learning && seated.equals(current) && incomingAreFit() && isOnRecord()
+                && replica.host.mayGiveUpCopies(replica.shard)
+                        ? configuration(current.generation(), current.voters(), current.target(), current.incoming(),
+                                true)
+                        : seated;
     }
 
     /** The current configuration with its seats and floors brought up to date, and no step of a move. */
@@ -65,11 +67,6 @@ final class ConfChangePlanner {
         return replica.shard != Shards.DIRECTORY || (membership.version() >= index && current.incoming().stream()
                 .filter(node -> replica.host.peers().hasDirectory(node, index))
                 .count() >= Shards.majority(current.incoming().size()));
-    }
-
-    /** A shard that is short of copies cannot wait. */
-    private boolean oldMayGo() {
-        return ConfChangeSchedule.isShortOfCopies(replica) || replica.host.mayGiveUpCopies(replica.shard);
     }
 
     /** Every new node must be fit and have nothing left to copy, and a majority of the set that it joins be level. */

@@ -174,7 +174,10 @@ public sealed interface Message {
     /** Answers a {@link BaseRequest}. */
     record BasePart(int shard, byte[] bytes) implements ForArchive {}
 
-    /** The leader asks whether a move to this generation may give up the receiver's archived entries. From level 3. */
+    /**
+     * The leader asks whether a move to this generation may give up the receiver's archived entries; or, if the receiver is one of
+     * the next members, whether it has them all. From level 3.
+     */
     record LeaveRequest(int shard, int generation) implements ForArchive {}
 
     /** Answers a {@link LeaveRequest}, once it may. */

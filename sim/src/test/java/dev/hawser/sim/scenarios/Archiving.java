@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 /** What the scripts with an archive share. Shard 0 is on three of six nodes. */
 final class Archiving {
     static final Shape THREE_OF_SIX = Shape.plain(6, 3, 1);
+    static final String VOLUME = "shards/0/\\w{16}-0";
 
     private Archiving() {}
 
@@ -43,6 +44,19 @@ final class Archiving {
             script.accept(s, archivist);
             s.world.archive.heal();
         });
+    }
+
+    /** The same, with 21 events in the archive and none trimmed. */
+    static void playArchived(BiConsumer<Stage, Archivist> script) {
+        playKeeping((s, archivist) -> {
+            archive(s, archivist, 20);
+            script.accept(s, archivist);
+        });
+    }
+
+    static void archive(Stage s, Archivist archivist, int events) {
+        IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
+        archivist.flushAll();
     }
 
     static List<Machine> followers(Stage s) {

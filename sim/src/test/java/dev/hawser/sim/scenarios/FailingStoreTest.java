@@ -1,5 +1,7 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.scenarios.Archiving.VOLUME;
+import static dev.hawser.sim.scenarios.Archiving.archive;
 import static dev.hawser.sim.scenarios.Archiving.assertNothingIsTrimmed;
 import static dev.hawser.sim.scenarios.Archiving.commit;
 import static dev.hawser.sim.scenarios.Archiving.followers;
@@ -7,7 +9,7 @@ import static dev.hawser.sim.scenarios.Archiving.isFull;
 import static dev.hawser.sim.scenarios.Archiving.keepNothing;
 import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.objects;
-import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.Archiving.playArchived;
 import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
@@ -21,7 +23,6 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
-import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,21 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that loses, damages or withholds what the nodes still have. */
 class FailingStoreTest {
-    private static final String VOLUME = "shards/0/\\w{16}-0";
-
-    /** The script begins with 21 events in the archive, and none trimmed. */
-    private static void play(BiConsumer<Stage, Archivist> script) {
-        playKeeping((s, archivist) -> {
-            archive(s, archivist, 20);
-            script.accept(s, archivist);
-        });
-    }
-
-    private static void archive(Stage s, Archivist archivist, int events) {
-        IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
-        archivist.flushAll();
-    }
-
     private static String first(Stage s, String pattern) {
         return objects(s).keySet().stream().filter(name -> name.matches(pattern)).findFirst().orElseThrow();
     }
@@ -67,7 +52,7 @@ class FailingStoreTest {
     @ParameterizedTest
     @ValueSource(strings = {VOLUME, "shards/0/\\w{16}-1", "shards/0/\\w{16}-2"})
     void oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain(String object) {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             String name = first(s, object);
             byte[] sound = objects(s).get(name).clone();
             objects(s).get(name)[sound.length / 3] ^= 1;
@@ -84,7 +69,7 @@ class FailingStoreTest {
     @ParameterizedTest
     @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2"})
     void whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim(String object) {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             String name = first(s, object);
             archive(s, archivist, 3);
             byte[] lost = objects(s).remove(name);
@@ -98,7 +83,7 @@ class FailingStoreTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void newMembersWriteAgainAVolumeThatWasCutBeforeTheirTime(int events) {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             Set<String> before = Set.copyOf(objects(s).keySet());
             archive(s, archivist, events + 4);
             String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !before.contains(each))
@@ -115,7 +100,7 @@ class FailingStoreTest {
     /** The last event is inside a run, so only the first members have its seal. */
     @Test
     void newMembersWriteAgainAVolumeThatIsLostWithItsBase() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             Set<String> kept = Set.copyOf(objects(s).keySet());
             do {
                 commit(s, s.newAppend());
@@ -139,7 +124,7 @@ class FailingStoreTest {
 
     @Test
     void theHeadsOfATrimmedShardAreWrittenAgain() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             keepNothing(s);
             trimAll(s, 1);
             s.run(5 * SECOND);
@@ -151,96 +136,11 @@ class FailingStoreTest {
         });
     }
 
-    /** New members would start from the newest base, and the old ones would then delete their logs. */
-    @Test
-    void aMoveDoesNotTakeTheLastCopiesOfADamagedVolume() {
-        playWithDamageAfterATrim((s, damaged) -> movesOnlyOnceMended(s, damaged, s.d, s.e, s.nodes.get(5)));
-    }
-
-    /** D has never had the volume, so only the member that leaves can tell. */
-    @Test
-    void norDoMovesOfOneMemberAtATimeUnderANewLeader() {
-        playWithDamageAfterATrim((s, damaged) -> {
-            s.moveAndWait(s.d, s.a, s.b);
-            s.until("D leads", () -> s.replica(s.d).takesProposals());
-            movesOnlyOnceMended(s, damaged, s.d, s.a, s.e);
-        });
-    }
-
-    @Test
-    void norDoesAMoveThatAddsNobody() {
-        playWithDamageAfterATrim((s, damaged) -> {
-            s.moveAndWait(s.d, s.a, s.b);
-            movesOnlyOnceMended(s, damaged, s.d);
-        });
-    }
-
-    /** To read back all that the members keep can take hours. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMoveThatLeavesAMajorityOfTheCopiesReadsNoVolume(boolean leaderLeaves) {
-        playWithDamageAfterATrim((s, _) -> {
-            s.until("A leads", () -> s.replica(s.a).takesProposals());
-            s.world.archive.hide(name -> name.matches(VOLUME));
-            s.moveAndWait(leaderLeaves ? s.c : s.a, s.b, s.d);
-        });
-    }
-
-    private static void playWithDamageAfterATrim(BiConsumer<Stage, String> script) {
-        play((s, archivist) -> {
-            s.world.localRetentionBytes = 40 << 10;
-            restart(s, members(s));
-            while (members(s).stream().anyMatch(member -> trimmed(member) == 0)) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-                s.run(SECOND / 2);
-            }
-            archivist.flushAll();
-            String damaged = damageNextVolume(s, archivist);
-            script.accept(s, damaged);
-        });
-    }
-
-    private static void movesOnlyOnceMended(Stage s, String damaged, Machine... to) {
-        s.operator.move(0, Stage.ids(to));
-        s.never(20 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.of(to)));
-        objects(s).remove(damaged);
-        s.within(30 * SECOND, "the move ends", () -> Set.copyOf(members(s)).equals(Set.of(to)));
-        assertTrue(objects(s).containsKey(damaged));
-    }
-
-    @Test
-    void aFullMemberKeepsItsCopyOfADamagedVolume() {
-        play((s, archivist) -> {
-            Machine leader = s.leader(members(s));
-            Machine full = followers(s).getFirst();
-            long sound = s.committed(leader);
-            String damaged = damageNextVolume(s, archivist);
-            full.disk.setCapacity(full.disk.usedBytes());
-            while (!isFull(full)) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-            }
-            archive(s, archivist, 5);
-            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(full) > sound);
-            objects(s).remove(damaged);
-            s.within(30 * SECOND, "it starts from a base", () -> trimmed(full) > sound);
-            full.disk.setCapacity(Long.MAX_VALUE);
-        });
-    }
-
-    private static String damageNextVolume(Stage s, Archivist archivist) {
-        Set<String> before = Set.copyOf(objects(s).keySet());
-        archive(s, archivist, 3);
-        String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !before.contains(each))
-                .findFirst().orElseThrow();
-        objects(s).get(name)[objects(s).get(name).length / 2] ^= 1;
-        return name;
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {VOLUME, "shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})
     void whatIsLostIsWrittenAgainThoughNoTrimIsDue(String object) {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             String name = first(s, object);
             byte[] lost = objects(s).remove(name);
             s.within(75 * SECOND, "it is back", () -> objects(s).containsKey(name));
@@ -252,7 +152,7 @@ class FailingStoreTest {
     @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})
     void aFlushLeavesWhatARestoreStartsFrom(String object) {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             String name = first(s, object);
             objects(s).remove(name);
             archivist.flushAll();
@@ -262,7 +162,7 @@ class FailingStoreTest {
 
     @Test
     void aSampleThatNeverReadsStopsNoOther() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             Arrays.fill(objects(s).get(first(s, VOLUME)), (byte) 7);
             s.within(75 * SECOND, "a sample meets it",
                     () -> s.a.boot().alarms().toString().contains("lost or changed"));
@@ -278,7 +178,7 @@ class FailingStoreTest {
 
     @Test
     void aDamagedObjectOfTheDirectoryGetsOneSoundCopy() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             String name = first(s, "eras/.*/directory/.*");
             byte[] sound = objects(s).get(name).clone();
             objects(s).get(name)[0] ^= 1;
@@ -291,7 +191,7 @@ class FailingStoreTest {
     /** No node remembers the lost bases, and the runs that the volumes ended in have since been completed. */
     @Test
     void archivingGoesOnAfterTheStoreHasLostItsLastWrites() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             Set<String> kept = Set.copyOf(objects(s).keySet());
             archive(s, archivist, 70);
             archive(s, archivist, 3);
@@ -308,7 +208,7 @@ class FailingStoreTest {
 
     @Test
     void nothingIsTrimmedIntoAStoreThatCannotBeListed() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             s.world.archive.unlist(_ -> true);
             keepNothing(s);
             assertNothingIsTrimmed(s, 0);
@@ -320,7 +220,7 @@ class FailingStoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aVolumeLagsUntilItsCertificateIsPublished(boolean restarts) {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             Machine leader = s.leader(members(s));
             commit(s, s.newAppend());
             long last = s.committed(leader);
@@ -348,7 +248,7 @@ class FailingStoreTest {
 
     @Test
     void aNewLeaderReportsNoLagUntilItKnowsIt() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             s.world.archive.set(Fault.DOWN, 1);
             commit(s, s.newAppend());
             s.leader(members(s)).kill();
@@ -365,7 +265,7 @@ class FailingStoreTest {
     /** A leader looks at its log only once a second, and less often if it is busy. */
     @Test
     void anEventLagsAsSoonAsItIsAcknowledged() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             for (int round = 0; round < 3; round++) {
                 s.run(60 * SECOND);
                 commit(s, s.newAppend());
@@ -382,7 +282,7 @@ class FailingStoreTest {
     /** The sizes of a node's other entries say nothing of these. */
     @Test
     void theLagIsTheSizeOfTheEntriesThatWait() {
-        play((s, archivist) -> {
+        playArchived((s, archivist) -> {
             archive(s, archivist, 300);
             s.world.archive.set(Fault.DOWN, 1);
             IntStream.range(0, 5).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 10_000)));
@@ -394,7 +294,7 @@ class FailingStoreTest {
     /** Its own trim cannot publish the directory, and tries again and again. */
     @Test
     void aMemberThatWaitsForABaseDoesNotWaitForATrim() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             Machine away = followers(s).getFirst();
             s.world.localRetentionBytes = 1;
             restart(s, members(s).stream().filter(member -> !member.equals(away)).toList());
@@ -414,7 +314,7 @@ class FailingStoreTest {
 
     @Test
     void aFullMemberHoldsUpNoVolume() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             keepNothing(s);
             Machine leader = s.leader(members(s));
             Machine full = followers(s).getFirst();
@@ -437,7 +337,7 @@ class FailingStoreTest {
     /** A restore cannot tell an end under retired keys from a thief's. */
     @Test
     void aQuietShardIsCertifiedAgainAfterARotation() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             long before = s.replica(s.a).log().archived().through();
             s.rotate(s.a, s.b, s.c);
             s.within(30 * SECOND, "it is certified again", () -> s.replica(s.a).log().archived().through() > before);
@@ -446,7 +346,7 @@ class FailingStoreTest {
 
     @Test
     void theAlarmOfAnOutageEndsWithIt() {
-        play((s, _) -> {
+        playArchived((s, _) -> {
             s.world.archive.set(Fault.DOWN, 1);
             keepNothing(s);
             s.within(60 * SECOND, "there is an alarm", () -> hasOutageAlarm(s));

@@ -1,0 +1,20 @@
+# A pause let a move take the last copies of a damaged volume
+
+- **Found by.** A model tester, whose part was the archive, restore and upgrade.
+- **How it showed.** One byte of a volume was damaged, and a move to another replica set rightly waited. One old member was paused for 3 s. The move ended, all three copies were deleted, and an acknowledged event was gone.
+- **Cause.** [The fix for L7](l7-damage-is-trimmed.md) let a shard that was short of copies skip every leaver's look. Any member that was not healthy for one tick made it so.
+- **The same mistake elsewhere.** A leader that had trimmed nothing asked nobody, though the leader before it had given the new members its base.
+- **Fix.** Each leaver is judged by itself (`Leavers`). One that is away is waited for, unless it is removed, has been away for `repair-grace`, or keeps nothing that others do not answer for.
+  A leader with no base asks the next members whether they have one.
+- **Rejected.** Passing over any member that is away: two such moves leave one copy of three, and a third none. Waiting for the directory to call it absent, which it never does of a draining node.
+- **Tests.** `LastCopiesTest`: `norDoesAMoveWhileAMemberIsPaused`, `norDoMovesOfMembersThatAreAwayInTurn` and `norDoesALeaderThatHasTrimmedNothing`; planted as `away-member-releases-a-move`. Four more show moves that must still end.
+- **Cost.** A move that gives up most of a trimmed shard's copies now waits for the store even while a member is down, and for a member that is down for up to `repair-grace`. A removal or a repair of one node waits for nothing.
+  Below level 3 the leader with no base still asks nobody.
+
+## Open: members that are emptied in turn
+
+An emptied or long absent member starts from the newest base, and nobody reads back what that passes over. If the store has damaged a volume that no node has trimmed, and every member loses
+its disk or leaves within the days that nodes keep it, its events are gone. `archive verify` before each such step shows the damage in time. `membersThatAreEmptiedInTurnLoseADamagedVolume` shows it, and is expected to fail.
+
+Two fixes were weighed, and neither was built. If the offer waited for a look, a shard would lack a member for hours after each lost disk, and for as long as the store is down. If the member started from the
+leader's oldest volume, it would copy days of log before it counted, while the leader trims behind it.
