@@ -61,7 +61,8 @@ public record Exposure(long index, Kind kind, int node, String subject) {
             // These end with their authority, and a recovery fails if it is not the newest.
             case Change.IssueKey _,Change.PublishAuthority _ -> Stream.empty();
             // These give shards only to members, which are judged by how they got their addresses.
-            case Change.Place _,Change.DrainNode _,Change.RestoreNode _,Change.RemoveNode _ -> Stream.empty();
+            case Change.Place _,Change.Recall _,Change.DrainNode _,Change.RestoreNode _,Change.RemoveNode _ ->
+                Stream.empty();
             // These let nobody in.
             case Change.RevokeCredential _,Change.RetireKeys _,Change.RetireAuthorities _ -> Stream.empty();
             case Change.CreateTenant _,Change.SetQuota _,Change.RaiseLevel _ -> Stream.empty();

@@ -25,6 +25,7 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
             Map.of(DirectoryRecord.NamedOrder.class, SECOND_LEVEL, Change.SetFrozen.class, SECOND_LEVEL,
                     Change.SetAddresses.class, SECOND_LEVEL, Change.SetArchive.class, SECOND_LEVEL,
                     Change.BeginEra.class, SECOND_LEVEL, Change.Premise.class, THIRD_LEVEL,
+                    Change.Recall.class, THIRD_LEVEL,
                     DirectoryRecord.Presence.class, THIRD_LEVEL));
 
     /** The lowest level at which a change or a record has any effect. */

@@ -297,6 +297,7 @@ final class DirectoryStateMachine {
                     case Change.EndOrders _ -> require(placed.result().authorities().size() > authority + 1,
                             () -> "an authority cannot end its orders before it has a successor");
                     case Change.Place c -> placed.place(c);
+                    case Change.Recall c -> placed.recall(c);
                     case Change.RaiseLevel c -> raise(c, command, proofs);
                     case Change.SetArchive c -> archiveAfter = c.location();
                     case Change.BeginEra(Era era) -> {

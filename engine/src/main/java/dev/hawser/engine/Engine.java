@@ -125,7 +125,8 @@ public final class Engine {
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
                 archiver, rollCalls);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, sync, directoryWriter, directoryReporter,
+        reporter = new Reporter(loop, hosted, shards.former, failureDetector, requestHandler, sync, directoryWriter,
+                directoryReporter,
                 copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
         secondAt = loop.now();
@@ -164,6 +165,7 @@ public final class Engine {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
             catchUp.eachSecond(failureDetector.room(loop.self()));
+            shards.eachSecond();
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();
@@ -181,7 +183,7 @@ public final class Engine {
         shards.reconcile(changedShards);
         directoryWriter.answerApplied();
         endorser.review();
-        loop.platform.connect(loop.directory.peersOf(loop.self()));
+        shards.connect();
         failureDetector.shareShardsWith(loop.directory.topology().shardPeers(loop.self()));
         loop.platform.directoryChanged();
         long version = loop.directory.version();
@@ -236,7 +238,12 @@ public final class Engine {
 
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
     public CompletableFuture<Reply> vouch(Vouch vouch) {
-        return onLoop(() -> vouching.apply(vouch));
+        return vouch(vouch, Set.of());
+    }
+
+    /** The same, but not for these shards. */
+    public CompletableFuture<Reply> vouch(Vouch vouch, Set<Integer> spared) {
+        return onLoop(() -> vouching.apply(vouch, spared));
     }
 
     /**

@@ -20,12 +20,14 @@ import java.util.List;
  * @param alarms the most recent, oldest first
  * @param room its cores' idle share, less their stolen share
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer
+ * @param formerReplicas what it still keeps of shards that have moved away
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean backfilling,
         boolean clientPortUnreachable, List<ReplicaReport> replicas,
         List<Rejected> rejected,
-        List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond) {
+        List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond,
+        List<ReplicaReport> formerReplicas) {
     /**
      * One replica, the directory's included.
      *

@@ -12,6 +12,7 @@ import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.CopyMeter;
+import dev.hawser.engine.replicas.FormerReplicas;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
@@ -21,7 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
-record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, RequestHandler requestHandler,
+record Reporter(Loop loop, ShardTable hosted, FormerReplicas former, FailureDetector failureDetector,
+        RequestHandler requestHandler,
         DirectorySync sync, DirectoryWriter directoryWriter, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
     NodeReport report(long boot, long keyRank) {
         List<HostedShard> shards = hosted.all();
@@ -35,7 +37,8 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
                 loop.store.trouble(), loop.store.hasDamage(), !sync.hasAllDeltas(),
                 failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
-                failureDetector.room(loop.self()), copyMeter.gainedPerSecond());
+                failureDetector.room(loop.self()), copyMeter.gainedPerSecond(),
+                former.all().stream().map(this::report).toList());
     }
 
     private ReplicaReport report(HostedShard shard) {

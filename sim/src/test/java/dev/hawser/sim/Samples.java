@@ -135,7 +135,7 @@ public final class Samples {
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.SetAddresses(List.of(Keys.spec(1))),
                 new Change.Remark("remark"), new Change.SetFrozen("tenant", true), new Change.EndOrders(),
-                new Change.Premise(directory.topology().asOrdered()),
+                new Change.Premise(directory.topology().asOrdered()), new Change.Recall(0, 1, List.of(2, 3)),
                 new Change.BeginEra(new Era(1L << 32, 33, List.of(Keys.spec(6)),
                         List.of(new Era.Cut(7, new Id128(8, 9), List.of(6))))),
                 new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),

@@ -191,6 +191,27 @@ public final class TopologyEdit {
     }
 
     public void place(Change.Place change) {
+        Placement placement = requireNext(change);
+        for (int voter : change.voters()) {
+            require(member(voter).state() == NodeState.ACTIVE || placement.target().contains(voter),
+                    () -> "node " + voter + " is not active, and cannot be given shards");
+        }
+        order(change);
+    }
+
+    /** The directory is left out, since clients trace its members through their handovers. */
+    public void recall(Change.Recall change) {
+        int shard = change.shard();
+        require(shard != Shards.DIRECTORY, () -> "the directory cannot be recalled");
+        Change.Place back = new Change.Place(shard, change.replaces(), change.holders());
+        Placement placement = requireNext(back);
+        change.holders().forEach(this::member);
+        order(back);
+        settle(shard, change.replaces() + 1);
+        order(new Change.Place(shard, change.replaces() + 1, placement.target()));
+    }
+
+    private Placement requireNext(Change.Place change) {
         int shard = change.shard();
         require(base.hasShard(shard), () -> "there is no shard " + shard);
         Placement placement = placements.get(Shards.ordinal(shard));
@@ -199,11 +220,7 @@ public final class TopologyEdit {
         List<Integer> voters = change.voters();
         require(!voters.isEmpty() && Set.copyOf(voters).size() == voters.size(),
                 () -> "shard " + shard + " needs one or more different members");
-        for (int voter : voters) {
-            require(member(voter).state() == NodeState.ACTIVE || placement.target().contains(voter),
-                    () -> "node " + voter + " is not active, and cannot be given shards");
-        }
-        order(change);
+        return placement;
     }
 
     public void settle(int shard, int generation) {

@@ -81,6 +81,12 @@ public sealed interface Change {
     /** Orders a shard's next generation, if its newest is still {@code replaces}. */
     record Place(int shard, int replaces, List<Integer> voters) implements Change {}
 
+    /**
+     * For a shard whose members have lost it: gives it at once to the nodes that still have a copy, and orders it from there to
+     * where it was going. Its newest generation must still be {@code replaces}.
+     */
+    record Recall(int shard, int replaces, List<Integer> holders) implements Change {}
+
     /** Changes nothing: it puts on the audit list what an operator did straight at a node. */
     record Remark(String text) implements Change {}
 
@@ -135,6 +141,7 @@ public sealed interface Change {
             case BeginEra c -> c.era().write(out.u8(17));
             case SetAddresses c -> out.u8(24).list(c.nodes(), NodeSpec::write);
             case Premise c -> c.topology().write(out.u8(25));
+            case Recall c -> Shards.write(c.shard(), out.u8(26)).number(c.replaces()).numbers(c.holders());
         }
     }
 
@@ -161,6 +168,7 @@ public sealed interface Change {
             case 20 -> new SetFrozen(in.string(), in.bool());
             case 24 -> new SetAddresses(in.list(Integer.MAX_VALUE, NodeSpec::read));
             case 25 -> new Premise(Hash.read(in));
+            case 26 -> new Recall(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -186,6 +194,7 @@ public sealed interface Change {
             case RetireAuthorities c -> "retire the authorities before " + c.floor();
             case Place c -> "place " + (c.shard() == Shards.DIRECTORY ? "the directory" : "shard " + c.shard())
                     + " on " + c.voters();
+            case Recall c -> "go on with shard " + c.shard() + " from the copies on " + c.holders();
             case Remark c -> c.text();
             case RaiseLevel c -> "raise the level to " + c.level();
             case SetArchive c -> "set the archive to " + c.location();

@@ -20,6 +20,7 @@ import dev.hawser.storage.Store;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,6 +41,7 @@ public final class ShardSet implements ShardsView {
     public final Timers timers;
     public final Repairs repairs;
     public final FairQueue fairQueue;
+    public final FormerReplicas former;
 
     private final TermAudit termAudit;
     private final BitSet led = new BitSet();
@@ -63,6 +65,7 @@ public final class ShardSet implements ShardsView {
                 () -> loop.store.backlogBytes() <= loop.settings.queueBytes(), loop::later);
         timers = new Timers(loop, hosted);
         termAudit = new TermAudit(this, loop);
+        former = new FormerReplicas(loop, failureDetector);
     }
 
     /** Only a node's first boot may take an empty disk for new shards; at any other, it has lost them. */
@@ -85,12 +88,12 @@ public final class ShardSet implements ShardsView {
             if (loop.directory.hosts(id, loop.self())) {
                 timers.markDue(id);
                 if (shard == null) {
-                    addEmpty(id, HardState.LOST, loop.platform.random().nextLong());
+                    join(id);
                 }
             } else if (shard != null
                     && shard.replica.log().configuration().target() <= loop.directory.orderedGeneration(id)) {
                 // A directory copy that is older than the replica's own configuration is no reason to delete anything.
-                drop(shard);
+                leave(shard);
             }
         }
         List<NodeEntry> nodes = loop.directory.topology().nodes();
@@ -101,8 +104,44 @@ public final class ShardSet implements ShardsView {
         }
     }
 
+    private void join(int id) {
+        HostedShard kept = former.take(id);
+        if (kept == null) {
+            addEmpty(id, HardState.LOST, loop.platform.random().nextLong());
+        } else {
+            hosted.add(kept);
+            kept.audit.review();
+        }
+    }
+
+    private void leave(HostedShard shard) {
+        hosted.remove(shard);
+        if (!former.keep(shard)) {
+            delete(shard);
+        }
+    }
+
+    public void eachSecond() {
+        List<HostedShard> spare = former.takeSpare();
+        if (!spare.isEmpty()) {
+            spare.forEach(this::delete);
+            connect();
+        }
+    }
+
+    /** Names the peers that this node wants links to. */
+    public void connect() {
+        Map<Integer, String> peers = former.peers();
+        peers.putAll(loop.directory.peersOf(loop.self()));
+        loop.platform.connect(peers);
+    }
+
     private void drop(HostedShard shard) {
         hosted.remove(shard);
+        delete(shard);
+    }
+
+    private void delete(HostedShard shard) {
         shard.drop();
         loop.store.drop(shard.id);
     }

@@ -1,6 +1,7 @@
 package dev.hawser.sim.scenarios;
 
 import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.checks.Check;
@@ -119,6 +120,39 @@ class LostMajorityTest {
             s.endChecks();
             Check.installAll(s.world);
             loseAndAccept(s, List.of(s.b, s.d));
+            assertEquals(kept.version(), s.read(s.d, kept.token()).head());
+        });
+    }
+
+    /** Every node gets back a copy from before the move, but for G, which only knows of it. */
+    @Test
+    void aFormerMemberKeepsTheLastCopyUntilTheShardIsRecalledAndHasMovedAgain() {
+        Stage.play(Shape.plain(7, 3, 1), s -> {
+            Machine f = s.nodes.get(5);
+            Machine g = s.nodes.get(6);
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.d, g));
+            s.recover();
+            Reply.Appended kept = s.commit();
+            s.settle();
+            long end = s.last(s.a).index();
+            List<Runnable> putBacks = s.allBut(g).stream().map(Machine::copyWithBundle).toList();
+            s.moveAndWait(s.d, s.e, f);
+            s.run(3 * SECOND);
+            s.nodes.forEach(Machine::kill);
+            s.world.history.acceptLoss(0, end);
+            s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
+            s.endChecks();
+            putBacks.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            s.run(15 * SECOND);
+            assertNull(s.replica(s.b));
+            assertEquals(end, s.report(s.b).formerReplicas().getFirst().last());
+
+            s.operator.order(new Change.Recall(0, 1, Stage.ids(s.b, s.c)));
+            s.until("the former members have let go", () -> s.replica(s.d) != null && s.replica(s.d).answers()
+                    && s.replica(s.a) == null && s.replica(s.b) == null);
+            s.run(3 * SECOND);
+            assertEquals(List.of(), s.report(s.a).formerReplicas());
             assertEquals(kept.version(), s.read(s.d, kept.token()).head());
         });
     }
