@@ -61,6 +61,8 @@ public final class AdminClient {
     public static final String PEER_HINTS = "peer-hints";
     public static final String NEXT_KEYS = "next-keys";
     public static final String KEY_IN_USE = "key-in-use";
+    public static final String FALL_BACK = "directory-fall-back";
+    public static final String BUNDLE_MEMORY = "bundle-memory";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
@@ -181,7 +183,7 @@ public final class AdminClient {
     }
 
     /** At one node, or with 0 at any. */
-    CompletableFuture<DirectoryView> directoryAt(int node) {
+    public CompletableFuture<DirectoryView> directoryAt(int node) {
         return (node == 0 ? client : client.withTimeout(PATIENCE)).callAsync(node, DIRECTORY, new byte[0])
                 .thenApply(bytes -> WireReader.leading(bytes, DirectoryView::read));
     }
@@ -281,11 +283,27 @@ public final class AdminClient {
         client.call(node, ANNOUNCE, new WireWriter().string(actor).string(action).toBytes());
     }
 
-    /** Returns how many of the node's replicas it applied to. */
-    public int vouch(Vouch vouch) {
+    /** Returns how many of the node's replicas it applied to. It is not applied to the {@code spared} shards. */
+    public int vouch(Vouch vouch, List<Integer> spared) {
         WireWriter out = new WireWriter();
         vouch.write(out);
+        if (!spared.isEmpty()) {
+            out.list(spared, Shards::write);
+        }
         return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
+    }
+
+    /** Has each node give up what its bundle knows of the directory past this position, and restart. */
+    public CompletableFuture<Answers<byte[]>> fallBack(Collection<Integer> nodes, LogPosition position) {
+        HawserClient brief = patientFor(nodes);
+        WireWriter body = new WireWriter();
+        position.write(body);
+        return Answers.of(nodes, node -> brief.callAsync(node, FALL_BACK, body.toBytes()));
+    }
+
+    /** Nodes of earlier releases give no answer. */
+    public CompletableFuture<Answers<BundleMemory>> memories(Collection<Integer> nodes) {
+        return callEach(nodes, BUNDLE_MEMORY, bytes -> WireReader.leading(bytes, BundleMemory::read));
     }
 
     /** By name. */

@@ -127,6 +127,28 @@ public final class ClusterStatus {
         return 2 * peers.stream().filter(peer -> !peer.unreachable().contains(node)).count() > peers.size();
     }
 
+    /**
+     * If a shard has lost a majority, and a former member may have a better copy than any that is left to it: all the nodes
+     * with a copy, the best first. Otherwise none.
+     */
+    public List<Integer> holdersToRecall(ShardStatus shard) {
+        if (shard.id() == Shards.DIRECTORY || !shard.hasLostAMajority()) {
+            return List.of();
+        }
+        Map<Integer, ReplicaStatus> copies = new TreeMap<>();
+        // A node that has yet to hear of the move still has its copy among its replicas.
+        reports.forEach((node, report) -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
+                .filter(replica -> replica.shard() == shard.id() && replica.isCopy())
+                .forEach(replica -> copies.put(node, replica)));
+        boolean better = copies.values().stream().anyMatch(copy -> shard.replicas().values().stream()
+                .noneMatch(own -> own.commit() >= copy.commit() && own.last() >= copy.last()));
+        return !better
+                ? List.of()
+                : copies.entrySet().stream().sorted(Map.Entry.comparingByValue(Comparator
+                        .comparingLong(ReplicaStatus::commit).thenComparingLong(ReplicaStatus::last).reversed()))
+                        .limit(Shards.MAX_MEMBERS).map(Map.Entry::getKey).toList();
+    }
+
     public ShardStatus shard(int id) {
         return shards.get(Shards.ordinal(id));
     }

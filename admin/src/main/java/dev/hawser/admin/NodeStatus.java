@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer, or 0
  * @param archive null if its release does not say
  * @param backfilling whether it has yet to find some of the directory's history from before its base
+ * @param formerReplicas what it still keeps of shards that have moved away
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
-        long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling) {
+        long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
+        List<ReplicaStatus> formerReplicas) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -52,7 +54,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         if (fitness != null) {
             fitness.write(out);
         }
-        return out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling).toBytes();
+        return out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
+                .list(formerReplicas, ReplicaStatus::write).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -61,7 +64,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
                 in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
                 in.hasMore() && in.bool() ? NodeFitness.read(in) : null, in.hasMore() ? in.number() : 0,
-                in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool());
+                in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool(),
+                in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of());
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {
@@ -72,7 +76,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         return map(in, WireReader::string, WireReader::number);
     }
 
-    private static <K, V> Map<K, V> map(WireReader in, Function<WireReader, K> readKey,
+    static <K, V> Map<K, V> map(WireReader in, Function<WireReader, K> readKey,
             Function<WireReader, V> readValue) {
         return in.list(MANY, from -> Map.entry(readKey.apply(from), readValue.apply(from))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));

@@ -1,5 +1,6 @@
 package dev.hawser.admin;
 
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
@@ -16,16 +17,19 @@ import java.util.function.Predicate;
  * @param lacking how many more recovered members a majority takes
  * @param full members whose disks are full, if no majority is lacking and yet too few have room
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
+ * @param holders see {@link ClusterStatus#holdersToRecall}
+ * @param silentFormer nodes that did not answer, and may have kept the copy that a majority has lost
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking,
-        List<Integer> full, int silentLeader) {
+        List<Integer> full, int silentLeader, List<Integer> holders, List<Integer> silentFormer) {
     static Outage of(ClusterStatus status, ShardStatus shard) {
         Outage worst = despiteAMajority(status, shard);
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
-                    List.of(), 0);
+                    List.of(), 0, status.holdersToRecall(shard).stream().sorted().toList(),
+                    silentFormer(status, shard));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -45,11 +49,21 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         return worst;
     }
 
+    private static List<Integer> silentFormer(ClusterStatus status, ShardStatus shard) {
+        Placement placement = shard.placement();
+        boolean moveIsLost = shard.id() != Shards.DIRECTORY && shard.hasLostAMajority()
+                && shard.replicas().values().stream()
+                        .allMatch(replica -> replica.configuration().generation() < placement.settled());
+        return placement.generations().stream().filter(_ -> moveIsLost).flatMap(each -> each.voters().stream())
+                .filter(node -> !placement.hosts(node) && status.silent().containsKey(node)).distinct().sorted()
+                .toList();
+    }
+
     private static Outage despiteAMajority(ClusterStatus status, ShardStatus shard) {
         List<Integer> full = shard.replicas().keySet().stream().filter(status::hasFullDisk).toList();
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
-                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader());
+                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), List.of());
     }
 
     String cause() {
@@ -78,6 +92,14 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             return "If its peers cannot reach its client port either, another member takes over in seconds."
                     + " Otherwise check the network from here.";
         }
+        String former = silentFormer.isEmpty()
+                ? ""
+                : "First start " + Names.nodes(silentFormer) + ", which may have a copy from before a move. ";
+        if (!holders.isEmpty()) {
+            return former + "A copy from before a move is left on " + Names.nodes(holders)
+                    + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
+                    + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
+        }
         if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking)) {
             return "An election should end this in seconds. If it does not, check the network between the members.";
         }
@@ -88,7 +110,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + " was restored from a copy, run `hawser node vouch " + Names.arguments(unverified) + "`.";
         }
         if (unverified.size() + lostData.size() >= lacking) {
-            return start + "Put back the disks of " + Names.nodes(lostData) + " if you can. To go on without what they"
+            return former + start + "Put back the disks of " + Names.nodes(lostData)
+                    + " if you can. To go on without what they"
                     + " held, which may include acknowledged events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData) + "`.";
         }

@@ -22,6 +22,11 @@ public record ReplicaStatus(int shard, int leader, long term, RecoveryStatus rec
         return recoveryStatus == RecoveryStatus.RECOVERED || recoveryStatus == RecoveryStatus.VOUCHED;
     }
 
+    /** Whether a shard could go on from its log. */
+    public boolean isCopy() {
+        return recoveryStatus != RecoveryStatus.EMPTY && last > 0;
+    }
+
     void write(WireWriter out) {
         configuration.write(
                 Shards.write(shard, out).number(leader).number(term).u8(recoveryStatus.ordinal()).bool(writable));

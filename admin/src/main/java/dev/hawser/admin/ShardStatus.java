@@ -59,6 +59,13 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return leader != null && leader.writable() && survivesWithout(Set.of());
     }
 
+    /** Whether so many of its members have answered with nothing that the rest are no majority. */
+    public boolean hasLostAMajority() {
+        List<Integer> voters = placement.current();
+        return !serving() && voters.stream().map(replicas::get).filter(each -> each == null || each.isCopy())
+                .count() < Shards.majority(voters.size());
+    }
+
     boolean lacksOnlyALeader() {
         return !serving() && survivesWithout(Set.of());
     }

@@ -172,10 +172,11 @@ public sealed interface Request {
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "removals", "access",
                 "credentials",
-                "audit", "next-keys", "level-consent", "peer-hints",
+                "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
-                "directory-mark", "roll-call", "genesis", "announce", "vouch", "peer-hints");
+                "directory-mark", "roll-call", "genesis", "announce", "vouch", "peer-hints", "bundle-memory",
+                "directory-position", "directory-fall-back");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -92,6 +92,13 @@ final class KeyRotation {
         return copyIsOutdated;
     }
 
+    String trustTrouble() {
+        String lost = copyIsOutdated && engine.isCurrent() ? trust.beyondInWords(directory.topology(), node) : "";
+        return lost.isEmpty()
+                ? ""
+                : "this node forwards no HTTPS requests, since its keys/trust has what the directory lacks: " + lost;
+    }
+
     void register(Operations operations) {
         operations.registerForAdmins("next-keys", (_, _) -> {
             IssuedKey inUse = keys.current().issued();

@@ -119,6 +119,7 @@ public final class Node implements NodeContext, AutoCloseable {
             // The store's lock shows that no other process runs this bundle.
             keys.deleteLeftovers();
             Directory directory = startDirectory(parts, genesis, build, store);
+            FallBack fallBack = new FallBack(parts, directory, directory.version());
             wiring = new Wiring(parts, directory, store);
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
@@ -126,6 +127,7 @@ public final class Node implements NodeContext, AutoCloseable {
             archive = new ArchiveWatch(wiring.engine, config.data(), alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
+            fallBack.register(operations);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
                 wiring.links.hint(call.body());
                 return new Reply.Result(new byte[0]);
@@ -300,6 +302,11 @@ public final class Node implements NodeContext, AutoCloseable {
     }
 
     @Override
+    public String trustTrouble() {
+        return wiring.keyRotation.trustTrouble();
+    }
+
+    @Override
     public NodeThreads threads() {
         return parts.threads();
     }
@@ -336,7 +343,8 @@ public final class Node implements NodeContext, AutoCloseable {
 
     private void died(Throwable cause) {
         Throwable reported = cause instanceof UncheckedIOException io ? io.getCause() : cause;
-        if (!(reported instanceof IOException || reported instanceof StoreFailedException)) {
+        if (!(reported instanceof IOException || reported instanceof StoreFailedException
+                || reported instanceof FallBack.RestartException)) {
             cause.printStackTrace();
         }
         alarms().raise("stopping: " + (reported instanceof IOException ? reported.getMessage() : reported));

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** Plans new placements from the latest directory, orders them and waits for them. */
 record Mover(Admin admin, Waiting waiting, Terminal terminal) {
     /** Keeps an order well inside one entry's limit. */
-    private static final int PLACES_PER_ORDER = 16_384;
+    static final int PLACES_PER_ORDER = 16_384;
 
     /** Returns the shards that were given new members or a new leader. */
     List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner) throws InterruptedException {

@@ -88,7 +88,7 @@ public final class NodeAdd extends AdminCommand {
             addLocal(admin);
             return;
         }
-        int id = admin.directory().topology().nodes().size() + 1;
+        int id = NodeIds.next(admin);
         NodeSpec node = Ports.node(id, zone, host, Objects.requireNonNullElse(port, Ports.USUAL_BASE));
         Bundle bundle = enrol(admin, node, out, Map.of());
         print(new Added(id, zone, bundle.config().toString(), false, 0), "Added node " + id + ". Move " + out + " to "
@@ -104,8 +104,8 @@ public final class NodeAdd extends AdminCommand {
         if (!cluster.genesis().cluster().equals(admin.cluster())) {
             throw CliException.failed(folder + " holds another cluster than the profile's");
         }
+        int id = NodeIds.next(admin);
         Topology topology = admin.directory().topology();
-        int id = topology.nodes().size() + 1;
         LocalNode last = cluster.nodes().reversed().stream().filter(each -> each.id() < id).findFirst().orElseThrow();
         int first = Objects.requireNonNullElse(port, Addresses.parse(last.peer()).getPort() + Ports.PER_NODE);
         Ports.firstBusy(first, 1).ifPresent(busy -> {

@@ -31,7 +31,12 @@ public final class NodeVouch extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        ClusterStatus status = admin.survey();
+        ClusterStatus first = admin.survey();
+        // Before anything is given up.
+        nodes.forEach(node -> report(first, node));
+        Salvage salvage = new Salvage(admin, nodes, terminal());
+        ClusterStatus status = acceptLoss ? salvage.fallBack(first) : first;
+        List<Integer> spared = Salvage.stranded(status);
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
         String action = acceptLoss ? "accept the loss on " : "vouch for ";
@@ -39,10 +44,13 @@ public final class NodeVouch extends AdminCommand {
             admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());
             int replicas = admin.calls()
                     .vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
-                            report.boot(), new SecureRandom().nextLong(), acceptLoss));
+                            report.boot(), new SecureRandom().nextLong(), acceptLoss), spared);
             print(new Vouched(report.node(), acceptLoss, replicas),
                     (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
                             + report.node() + ", for " + Names.count(replicas, "replica") + ".");
+        }
+        if (acceptLoss) {
+            salvage.recall(status);
         }
         if (!mayServe(status.shard(Shards.DIRECTORY))
                 || !admin.record(new Change.Remark(action + Names.nodes(new TreeSet<>(nodes))))) {

@@ -1,12 +1,30 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.Sparing;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.Shards;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 class LostMajorityTest {
@@ -39,6 +57,218 @@ class LostMajorityTest {
             for (int node : lost) {
                 cluster.ok("verify --data " + cluster.bundle(node).resolve("data"));
             }
+        }
+    }
+
+    /** Node 3 misses orders that give the other two a base, or a pin, to which no delta leads once their disks are lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAcceptedLossGoesOnFromACopyThatIsBehindTheBundles(boolean byPin) throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            stopNode3(cluster);
+            if (byPin) {
+                cluster.ok(add(cluster));
+                awaitInTrust(cluster, "directory-position", 1, 2);
+            } else {
+                orderABase(cluster);
+            }
+            loseTheOtherDisks(cluster);
+            var vouch = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss 1 2"));
+            cluster.await("both stop, to be started again",
+                    () -> cluster.running(1).stopped().isDone() && cluster.running(2).stopped().isDone());
+            cluster.stop(1, 2);
+            cluster.start(1, 2);
+            assertTrue(vouch.get().err().contains("those orders are lost"));
+            assertServes(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noLossIsAcceptedThatWouldBringAnEndedKeyBack(boolean ofANode) throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            String key = cluster.ok("tenant create ended --json").json().get("key").asText();
+            stopNode3(cluster);
+            if (ofANode) {
+                try (Admin admin = Admin.connect(cluster.profile)) {
+                    new Rotation(admin, admin.authority()).start(admin.status(), List.of(1));
+                }
+                awaitInTrust(cluster, "key-floor = 1", 1, 2);
+                awaitInTrust(cluster, "directory-position", 1, 2);
+            } else {
+                cluster.ok("credential revoke " + key);
+                orderABase(cluster);
+            }
+            loseTheOtherDisks(cluster);
+            String trust = Files.readString(cluster.bundle(1).resolve("keys/trust"));
+            var refused = cluster.run("node vouch --accept-loss 1 2");
+            assertEquals(1, refused.exit());
+            assertTrue(refused.err().contains(ofANode ? "retired keys of node 1" : "the revocation of 1 credential"),
+                    refused.err());
+            assertEquals(trust, Files.readString(cluster.bundle(1).resolve("keys/trust")));
+        }
+    }
+
+    private static void stopNode3(OperatedCluster cluster) throws Exception {
+        append(cluster);
+        long version = cluster.running(1).engine().directory().version();
+        cluster.await("node 3 has stored the tenant",
+                () -> cluster.running(3).engine().failureDetector().hasSyncedDirectory(3, version));
+        cluster.stop(3);
+    }
+
+    private static void orderABase(OperatedCluster cluster) throws Exception {
+        for (int tenant = 0; tenant < 20; tenant++) {
+            cluster.ok("tenant create t" + tenant);
+        }
+        cluster.await("both bundles have a base",
+                () -> IntStream.of(1, 2).allMatch(node -> Files.exists(cluster.bundle(node).resolve("directory"))));
+    }
+
+    private static void loseTheOtherDisks(OperatedCluster cluster) throws Exception {
+        cluster.stop(1, 2);
+        cluster.emptyDisk(1);
+        cluster.emptyDisk(2);
+        cluster.start(1, 2, 3);
+        cluster.awaitSaying("node vouch --accept-loss 1 2");
+    }
+
+    @Test
+    void noAdminKeyAloneTakesABundleBack() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of());
+                HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+            String refusal = new AdminClient(client)
+                    .fallBack(List.of(1), cluster.running(1).engine().directory().position()).get().failed().get(1);
+            assertTrue(refusal.contains("authority file"), refusal);
+        }
+    }
+
+    /** The shard moves to five other nodes. One node that never had it is copied after that, and all the rest before. */
+    @Test
+    void aShardComesBackFromItsFormerMembersAfterAPutBack() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 11, 1, Map.of())) {
+            append(cluster);
+            List<Integer> before = cluster.running(1).engine().directory().topology().placement(0).current();
+            List<Integer> others = IntStream.rangeClosed(1, 11).filter(node -> !before.contains(node)).boxed().toList();
+            List<Integer> after = others.subList(0, 5);
+            int[] early = Stream.concat(before.stream(), after.stream()).mapToInt(node -> node).toArray();
+            backUp(cluster, early);
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                admin.order(List.of(new Change.Place(0, 0, after)));
+            }
+            int late = others.getLast();
+            cluster.await("it has moved", () -> cluster.running(late).engine().directory().settledGeneration(0) == 1);
+            putBack(cluster, "directory-.*\n", early);
+
+            String accept = "node vouch --accept-loss " + Names.arguments(after);
+            cluster.awaitSaying(accept);
+            cluster.awaitSaying("A copy from before a move is left on");
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                cluster.await("its holders are needed",
+                        () -> Sparing.ofStop(admin.survey(), Set.copyOf(before)).shardsAtRisk().contains(0));
+            }
+            cluster.ok(accept);
+            assertServes(cluster);
+            cluster.awaitAtRest();
+            assertEquals(after, cluster.running(late).engine().directory().topology().placement(0).current());
+        }
+    }
+
+    @Test
+    void aBundleThatKnowsOfALostMoveOfTheDirectorySaysWhatMendsIt() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            int[] all = {1, 2, 3};
+            append(cluster);
+            backUp(cluster, all);
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                admin.order(List.of(new Change.Place(Shards.DIRECTORY, 0,
+                        admin.directory().topology().placement(Shards.DIRECTORY).current().reversed())));
+            }
+            awaitInTrust(cluster, "directory-generation", all);
+            putBack(cluster, "directory-position.*\n", all);
+            cluster.awaitSaying("begin with `directory-`");
+            assertEquals(1, cluster.run("status --check").exit());
+
+            cluster.stop(all);
+            deleteFromTrust(cluster, "directory-.*\n", all);
+            cluster.start(all);
+            assertServes(cluster);
+            assertForwards(cluster, all);
+        }
+    }
+
+    @Test
+    void anIdThatWasRemovedInALostHistoryIsNotGivenAgain() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            int[] all = {1, 2, 3};
+            append(cluster);
+            backUp(cluster, all);
+            String profile = Files.readString(cluster.profile);
+            cluster.ok(add(cluster));
+            cluster.ok("node remove 4 --no-wait");
+            awaitInTrust(cluster, "key-floor = 4", all);
+            Files.writeString(cluster.profile, profile);
+            putBack(cluster, "directory-.*\n", all);
+            assertServes(cluster);
+            assertEquals(5, cluster.ok(add(cluster) + "-again --json").json().get("node").asInt());
+            assertForwards(cluster, all);
+        }
+    }
+
+    private String add(OperatedCluster cluster) {
+        return "node add --host 127.0.0.1 --zone zone-3 --port " + cluster.sparePort + " --out " + dir.resolve("added");
+    }
+
+    private static void append(OperatedCluster cluster) {
+        cluster.ok("tenant create acme");
+        assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme account").exit());
+    }
+
+    private static void backUp(OperatedCluster cluster, int... nodes) throws Exception {
+        cluster.stop(nodes);
+        for (int node : nodes) {
+            assertEquals(0, new ProcessBuilder("cp", "-a", cluster.bundle(node).resolve("data").toString(),
+                    cluster.bundle(node).resolve("backup").toString()).start().waitFor());
+        }
+        cluster.start(nodes);
+        cluster.awaitAtRest();
+    }
+
+    private static void awaitInTrust(OperatedCluster cluster, String text, int... nodes) throws Exception {
+        for (int node : nodes) {
+            cluster.await(text, () -> Files.readString(cluster.bundle(node).resolve("keys/trust")).contains(text));
+        }
+    }
+
+    private static void putBack(OperatedCluster cluster, String lines, int... nodes) throws Exception {
+        cluster.stop(nodes);
+        for (int node : nodes) {
+            cluster.emptyDisk(node);
+            Files.move(cluster.bundle(node).resolve("backup"), cluster.bundle(node).resolve("data"));
+        }
+        deleteFromTrust(cluster, lines, nodes);
+        cluster.start(nodes);
+    }
+
+    private static void deleteFromTrust(OperatedCluster cluster, String lines, int... nodes) throws Exception {
+        for (int node : nodes) {
+            Path trust = cluster.bundle(node).resolve("keys/trust");
+            Files.writeString(trust, Files.readString(trust).replaceAll(lines, ""));
+        }
+    }
+
+    private static void assertServes(OperatedCluster cluster) throws Exception {
+        cluster.await("it serves", () -> cluster.run("read acme account --raw").out().equals("7"));
+        cluster.ok("tenant create globex");
+    }
+
+    private static void assertForwards(OperatedCluster cluster, int... nodes) throws Exception {
+        Request request = new Request.Call(Profile.load(cluster.profile).key(), AdminClient.VERSION, new byte[0]);
+        for (int node : nodes) {
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            cluster.running(node).forward(request, (_, answer) -> answer.accept(new Reply.Result(new byte[0])),
+                    reply::complete);
+            assertInstanceOf(Reply.Result.class, reply.get());
         }
     }
 }

@@ -109,7 +109,7 @@ final class Metrics {
 
     private void health(NodeContext node, NodeReport report) {
         gauge("node_id", "This node's id.", report.node());
-        gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(report) == null ? 1 : 0);
+        gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(node, report) == null ? 1 : 0);
         gauge("client_port_reachable", "0 if most of this node's peers get no answer from its client port.",
                 report.clientPortUnreachable() ? 0 : 1);
         gauge("health", "0 if this node is down, 1 if it only follows, 2 if it may lead, 3 if it is preferred.",

@@ -14,10 +14,12 @@ final class Monitoring {
     private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PATIENCE_SECONDS = 3;
 
+    private final NodeContext node;
     private final Recent<NodeReport> report;
     private final Recent<Response> metrics;
 
     Monitoring(NodeContext node, HttpApi api, LongSupplier forwarded) {
+        this.node = node;
         report = new Recent<>(() -> node.engine().report().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE,
                         "the node's engine is stuck, or has stopped after a disk failure; see its log"))));
@@ -33,7 +35,7 @@ final class Monitoring {
 
     CompletableFuture<Response> readiness(HttpCall call) {
         return report.get().thenApplyAsync(latest -> {
-            Problem problem = whyNotReady(latest);
+            Problem problem = whyNotReady(node, latest);
             if (problem != null) {
                 throw problem;
             }
@@ -41,7 +43,7 @@ final class Monitoring {
         }, call.loop());
     }
 
-    static @Nullable Problem whyNotReady(NodeReport report) {
+    static @Nullable Problem whyNotReady(NodeContext node, NodeReport report) {
         if (!report.diskTrouble().isEmpty()) {
             return Problem.of(ErrorCode.DISK_FULL, "this node's disk is full or has failed; see its log");
         }
@@ -51,6 +53,9 @@ final class Monitoring {
         }
         if (!report.ready()) {
             return Problem.of(ErrorCode.BEHIND, "this node has not caught up since it started; see `hawser status`");
+        }
+        if (!node.trustTrouble().isEmpty()) {
+            return Problem.of(ErrorCode.UNAVAILABLE, "this node forwards no requests; see `hawser status`");
         }
         // One shard's outage must not take all its nodes out of a load balancer; being cut off from most should.
         long leaderless = report.replicas().stream().filter(replica -> replica.leader() == 0).count();

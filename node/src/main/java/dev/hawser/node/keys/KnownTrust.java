@@ -76,6 +76,7 @@ public final class KnownTrust {
     private final Trust clients;
     private final Trust operators;
     private final Object saving = new Object();
+    private boolean fallenBack;
     private volatile Facts facts;
     private volatile Facts saved;
     private volatile @Nullable LogPosition pin;
@@ -165,14 +166,40 @@ public final class KnownTrust {
      * or emptied disk. They could prove anything to it. The node may hear of its own floor before its copy does.
      */
     public boolean isAheadOf(Directory directory, int self) {
+        return directory.version() < pinned().map(LogPosition::index).orElse(0L)
+                || !beyondInWords(directory.topology(), self).isEmpty();
+    }
+
+    /** What this node knows and the copy does not, and what to do if the cluster has lost it for good. Empty if nothing. */
+    public String beyondInWords(Topology copy, int self) {
         Facts known = facts;
-        long version = directory.version();
-        Topology copy = directory.topology();
-        return version < pinned().map(LogPosition::index).orElse(0L)
-                || copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()
-                || copy.authorityFloor() < known.authorityFloor()
-                || known.floors().entrySet().stream().anyMatch(floor -> floor.getKey() != self
-                        && copy.hasNode(floor.getKey()) && copy.node(floor.getKey()).keyFloor() < floor.getValue());
+        if (copy.authorityFloor() < known.authorityFloor()) {
+            return "a retirement of the authority. Put back the whole bundle";
+        }
+        if (copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()) {
+            return "a move of the directory. If every data folder was put back, stop the node, delete the lines there that"
+                    + " begin with `directory-`, and start it";
+        }
+        return known.floors().entrySet().stream()
+                .filter(floor -> floor.getKey() != self && copy.hasNode(floor.getKey())
+                        && copy.node(floor.getKey()).keyFloor() < floor.getValue())
+                .map(floor -> floor.getValue() == KeyRank.NONE_VALID
+                        ? "the removal of node %1$d. Run `hawser node remove %1$d`".formatted(floor.getKey())
+                        : ("a retired key of node %1$d. Start that node; if it has no newer key, run"
+                                + " `hawser keys enrol --node %1$d`").formatted(floor.getKey()))
+                .findFirst().orElse("");
+    }
+
+    /**
+     * For a node that is about to restart, on the authority's word that the directory ends at this position. That takes the
+     * place of the pin and of the directory's members. Retired keys stay retired. Nothing is saved afterwards.
+     */
+    public void fallBackTo(LogPosition end) throws IOException {
+        synchronized (saving) {
+            Facts known = facts;
+            save(folder, new Facts(known.authorities(), known.authorityFloor(), known.floors()), end);
+            fallenBack = true;
+        }
     }
 
     /** What a copy of the directory shows, with all that this node knows beyond it, to check a proof of routes by. */
@@ -214,7 +241,7 @@ public final class KnownTrust {
         synchronized (saving) {
             Facts known = facts;
             LogPosition position = pin;
-            if (!persisted()) {
+            if (!persisted() && !fallenBack) {
                 save(folder, known, position);
                 saved = known;
                 savedPin = position;

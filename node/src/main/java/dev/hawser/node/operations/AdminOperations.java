@@ -178,7 +178,8 @@ public final class AdminOperations {
                     rejected.count());
         }
         List<String> alarms = Stream
-                .of(List.of(report.diskTrouble(), report.clientPortUnreachable() ? CLIENT_PORT_UNREACHABLE : ""),
+                .of(List.of(report.diskTrouble(), report.clientPortUnreachable() ? CLIENT_PORT_UNREACHABLE : "",
+                        node.trustTrouble()),
                         report.alarms(), node.alarms().recent())
                 .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();
         return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
@@ -189,7 +190,8 @@ public final class AdminOperations {
                 report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
-                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling());
+                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling(),
+                report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList());
     }
 
     private Reply consent(Id128 order, int level) {
@@ -322,7 +324,8 @@ public final class AdminOperations {
     }
 
     private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {
-        return engine.vouch(WireReader.whole(body, Vouch::read)).get();
+        return WireReader.whole(body, in -> engine.vouch(Vouch.read(in),
+                in.hasMore() ? Set.copyOf(in.list(directory.shardCount(), Shards::read)) : Set.of())).get();
     }
 
     private static <T> Operations.Handler listing(Function<Credential, List<T>> items,

@@ -60,6 +60,7 @@ public final class Operations {
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Handler> forNodes = new ConcurrentHashMap<>();
     private final Set<String> keyless = ConcurrentHashMap.newKeySet();
+    private final Set<String> forAuthority = ConcurrentHashMap.newKeySet();
     private final BooleanSupplier directoryIsCurrent;
     private final BooleanSupplier mayHonourKeys;
     private final NodeThreads threads;
@@ -86,6 +87,12 @@ public final class Operations {
     public void registerKeyless(String name, Handler handler) {
         registerBlocking(name, handler);
         keyless.add(name);
+    }
+
+    /** For a caller whose certificate shows an authority that the bundle has in force, whatever the directory's copy says. */
+    public void registerForAuthority(String name, Handler handler) {
+        forAuthority.add(name);
+        registerKeyless(name, handler);
     }
 
     /** Runs an operation for a caller who has proved by other means that it may. Call it from a handler. */
@@ -193,7 +200,7 @@ public final class Operations {
         }
     }
 
-    /** {@code holdsAuthority} is asked only by a node that cannot tell whether the caller's key is revoked. */
+    /** {@code holdsAuthority} is asked only where no key will do, or the node cannot tell whether the caller's is revoked. */
     public void handle(Request.Call call, BooleanSupplier holdsAuthority, Reservation reservation,
             Consumer<Reply> reply) {
         boolean keyed = !keyless.contains(call.operation());
@@ -210,6 +217,8 @@ public final class Operations {
             reply.accept(NO_SUCH_OPERATION);
         } else if (inDoubt && !holdsAuthority.getAsBoolean()) {
             reply.accept(OUT_OF_TOUCH);
+        } else if (forAuthority.contains(call.operation()) && !holdsAuthority.getAsBoolean()) {
+            reply.accept(Reply.Failure.of(ErrorCode.FORBIDDEN, "this needs the admin profile with its authority file"));
         } else {
             start(handler, credential, call, reservation, reply);
         }

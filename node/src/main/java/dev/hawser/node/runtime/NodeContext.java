@@ -37,6 +37,9 @@ public interface NodeContext {
     /** Whether the node knows that no other will take what it passes on. */
     boolean isKeyRetired();
 
+    /** Why it forwards nothing though it is level with its peers, and what mends that. Empty if it does forward. */
+    String trustTrouble();
+
     NodeThreads threads();
 
     RefusalCounts refusals();

@@ -235,7 +235,7 @@ public final class Rig implements Closeable {
             putBackDisk(node);
             Path trust = new Bundle(bundleOf(node)).keys().resolve("trust");
             Files.write(trust,
-                    Files.readAllLines(trust).stream().filter(line -> !line.startsWith("directory-position")).toList());
+                    Files.readAllLines(trust).stream().filter(line -> !line.startsWith("directory-")).toList());
         }
         cluster.start(members(), _ -> {});
     }

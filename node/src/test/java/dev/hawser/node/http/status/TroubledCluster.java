@@ -79,6 +79,6 @@ final class TroubledCluster {
                 topology.shardPeers(node).stream().filter(TroubledCluster::isDown).toList(), reasons,
                 reasons.isEmpty() ? Map.of() : Map.of(node / 80 + 1, reasons),
                 node == 5 ? List.of("`" + MARKUP + "` " + "x".repeat(400)) : List.of(), replicas,
-                new NodeVersion("dev", 1, 1), false, null, 0, null, false);
+                new NodeVersion("dev", 1, 1), false, null, 0, null, false, List.of());
     }
 }
