@@ -58,8 +58,10 @@ final class NettyIo implements Io {
     public CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
         try {
-            return new RenewingConnection(each -> NodeConnection.open(loop, tls.get(), address, node, keyFloor,
-                    NodeChannel.GIVE_UP_MILLIS, each), listener).open();
+            return new RenewingConnection(tls,
+                    (shown, each) -> NodeConnection.open(loop, shown, address, node, keyFloor,
+                            NodeChannel.GIVE_UP_MILLIS, each),
+                    listener).open();
         } catch (IllegalArgumentException badAddress) {
             return CompletableFuture.failedFuture(badAddress);
         }
@@ -69,8 +71,8 @@ final class NettyIo implements Io {
     public CompletableFuture<Connection> dialThrough(String address, int member, int node,
             Function<Identity, String> pass, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
-        return new RenewingConnection(
-                each -> NodeConnection.openThrough(loop, tls.get(), address, member, node, pass, keyFloor,
+        return new RenewingConnection(tls,
+                (shown, each) -> NodeConnection.openThrough(loop, shown, address, member, node, pass, keyFloor,
                         NodeChannel.GIVE_UP_MILLIS, each),
                 listener).open();
     }

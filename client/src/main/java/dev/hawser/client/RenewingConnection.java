@@ -4,15 +4,17 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, or the node
+ * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, or either end
  * has a new key, it carries on until the next is open, and is closed once its requests are answered. Only the connection's own thread uses it.
  */
 final class RenewingConnection implements Io.Connection {
@@ -20,7 +22,8 @@ final class RenewingConnection implements Io.Connection {
     /** Longer than any request waits. Pings go by the newest socket, so nothing else would notice an old one's death. */
     private static final int DRAIN_SECONDS = 120;
 
-    private final Function<NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler;
+    private final Supplier<SslContext> tls;
+    private final BiFunction<SslContext, NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler;
     private final NodeConnection.Listener listener;
     private final List<Socket> draining = new ArrayList<>();
     private Socket current;
@@ -28,6 +31,7 @@ final class RenewingConnection implements Io.Connection {
     private boolean ended;
 
     private final class Socket implements NodeConnection.Listener {
+        final SslContext shown = tls.get();
         @SuppressWarnings("NullAway.Init") // Set when it opens, which is before anything is read.
         NodeConnection open;
         int unanswered;
@@ -48,6 +52,11 @@ final class RenewingConnection implements Io.Connection {
             }
         }
 
+        /** A node hangs up on a server that passes requests on as soon as the key that it showed is retired. */
+        boolean isWorn() {
+            return open.isWorn() || !shown.equals(tls.get());
+        }
+
         void closeIfDrained() {
             if (unanswered <= 0 && draining.remove(this)) {
                 open.close();
@@ -64,8 +73,10 @@ final class RenewingConnection implements Io.Connection {
         }
     }
 
-    RenewingConnection(Function<NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler,
+    RenewingConnection(Supplier<SslContext> tls,
+            BiFunction<SslContext, NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler,
             NodeConnection.Listener listener) {
+        this.tls = tls;
         this.dialler = dialler;
         this.listener = listener;
         current = new Socket();
@@ -73,7 +84,7 @@ final class RenewingConnection implements Io.Connection {
 
     /** As {@link Io#dial}. */
     CompletableFuture<Io.Connection> open() {
-        CompletableFuture<NodeConnection> opening = dialler.apply(current);
+        CompletableFuture<NodeConnection> opening = dialler.apply(current.shown, current);
         CompletableFuture<Io.Connection> result = new CompletableFuture<>();
         opening.whenComplete((socket, failure) -> {
             if (failure != null) {
@@ -93,7 +104,7 @@ final class RenewingConnection implements Io.Connection {
     public void send(long id, Request request, String shown) {
         current.unanswered++;
         current.open.send(id, request, shown);
-        if (!renewing && current.open.isWorn()) {
+        if (!renewing && current.isWorn()) {
             renew();
         }
     }
@@ -101,7 +112,7 @@ final class RenewingConnection implements Io.Connection {
     private void renew() {
         renewing = true;
         Socket next = new Socket();
-        dialler.apply(next).whenCompleteAsync((socket, failure) -> {
+        dialler.apply(next.shown, next).whenCompleteAsync((socket, failure) -> {
             if (failure == null && isOpen() && socket.isOpen() && improves(socket.node())) {
                 next.open = socket;
                 replaceWith(next);
@@ -117,7 +128,7 @@ final class RenewingConnection implements Io.Connection {
     /** A node that asks for a renewal and shows the same key has the client wait, as if the dial had failed. */
     private boolean improves(Identity shown) {
         return shown.node() == node().node()
-                && (shown.rank() > node().rank() || (shown.equals(node()) && current.open.isWorn()));
+                && (shown.rank() > node().rank() || (shown.equals(node()) && current.isWorn()));
     }
 
     private void replaceWith(Socket next) {

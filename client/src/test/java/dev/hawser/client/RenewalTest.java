@@ -9,12 +9,14 @@ import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.KeyWear;
+import io.netty.handler.ssl.SslContext;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,21 @@ class RenewalTest extends ClientFixture {
         cluster.node(1).answerLate();
         assertEquals(1, slow.join().version());
         assertEquals(2, sendsOfSlow.get());
+    }
+
+    /** Its peers hang up once its old key is retired, and a strict append that they owed would end as unknown. */
+    @Test
+    void aServerWithANewKeyOfItsOwnDialsAgain() throws Exception {
+        AtomicReference<SslContext> tls = new AtomicReference<>(cluster.profile().tls());
+        try (HawserClient forwarder = HawserClient.forwarding(cluster.profile().cluster(), tls::get,
+                () -> cluster.answer(1, new Request.ProveRoutes(Request.ProveRoutes.NOTHING)),
+                PATIENT.withRoutes(cluster::routes)).withKey(MockCluster.KEY)) {
+            forwarder.append("t", "s", event("a"));
+            int before = cluster.node(1).connections.get();
+            tls.set(cluster.profile().tls());
+            forwarder.append("t", "s", event("b"));
+            await(() -> cluster.node(1).connections.get() > before);
+        }
     }
 
     /** Returns once the client sends under the new key, while the old connection still owes an answer. */
