@@ -6,6 +6,7 @@
 - **Fix.** A step records when only planned work is under way (`Line.Planned`), and the next fault waits for the calls that began meanwhile. `PlannedWorkRules` judges appends
   and reads, through Java and HTTPS. `overloaded` passes only if the rig itself found the machine full (`MachineWatch`), and the work did not fill it.
   [The manual](../../docs/internals/torture.md#planned-work) lists what is still not judged, and why.
-- **What then failed.** [An HTTPS append got 504 although its leader answered](https-504-with-no-fault.md).
+- **What then failed.** [An HTTPS append got 504 although its leader answered](https-504-with-no-fault.md), and [so did those that a rotating node passed on](rotation-cuts-forwarded-appends.md).
+- **A wrong turn.** After the first of these, any 504 passed on a full machine, since a starved leader is deposed. That hid the second. It now passes only if the work saw an election.
 - **Test.** The cases of `Rule.DISTURBED` in `CheckerTest`. `TortureTest` requires that some calls were judged.
 - **Cost.** An HTTPS call of the rig waits 10 s, not 4, so that a node's own 5 s end first.

@@ -192,7 +192,7 @@ public final class TortureCommand extends VerdictCommand {
                 if (wrong != null) {
                     throw CliException.failed(wrong);
                 }
-                audit.checkPutBack(client);
+                audit.checkPutBack(client, rig.members());
                 new InProcess(rig.cluster.adminProfile()).run("", "keys", "rotate", "--all");
             }
             terminal().note("Every disk was put back, and the cluster went on from there.");

@@ -60,14 +60,14 @@ final class PlannedWorkRules {
     }
 
     /**
-     * A machine that is too small for the load may refuse some of it, unless it was the work that filled it. It also pauses
-     * leaders until they are deposed, and then a node cannot tell an HTTPS caller what became of its append.
+     * A machine that is too small for the load may refuse some of it, unless it was the work that filled it. It may also
+     * pause a leader until it is deposed, and then a node cannot tell an HTTPS caller what became of its append.
      */
     private boolean isShed(Call call, Line.Planned work) {
         boolean wasFull = crowded.stream()
                 .anyMatch(time -> time.end() <= work.start() && time.end() > work.start() - BACKLOG_MICROS);
         return (call.failedWith(ErrorCode.OVERLOADED)
-                || (call.via() == Call.Via.HTTP && (call.failedWith(ErrorCode.OUTCOME_UNKNOWN)
+                || (call.via() == Call.Via.HTTP && ((work.deposed() && call.failedWith(ErrorCode.OUTCOME_UNKNOWN))
                         || call.end() - call.start() >= FORWARDING_MICROS)))
                 && crowded.stream().anyMatch(time -> (wasFull || time.fromOutside()) && time.start() < call.end()
                         && time.end() > call.start() - BACKLOG_MICROS);

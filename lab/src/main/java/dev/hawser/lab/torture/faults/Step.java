@@ -1,6 +1,7 @@
 package dev.hawser.lab.torture.faults;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.cli.InProcess;
 import dev.hawser.cli.admin.Admin;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -139,9 +141,23 @@ final class Step {
     void endPlannedWork(String work) throws InterruptedException {
         long end = recorder.now();
         if (alone && plannedSince < end) {
-            recorder.add(new Line.Planned(plannedSince, end, work, undisturbed));
             caller.awaitCallsBefore(end);
+            recorder.add(new Line.Planned(plannedSince, end, work, undisturbed, mayHaveHadElections()));
         }
+    }
+
+    /** A hand-over is no election. The count of a node that has left, or does not answer, may have risen. */
+    private boolean mayHaveHadElections() {
+        try {
+            return !electionsWon(admin.survey()).equals(electionsWon(before));
+        } catch (CliException noStatus) {
+            return true;
+        }
+    }
+
+    private static Map<Integer, Long> electionsWon(ClusterStatus status) {
+        return status.reports().values().stream().filter(report -> report.electionsWon() > 0)
+                .collect(Collectors.toMap(NodeStatus::node, NodeStatus::electionsWon));
     }
 
     /** The node's removal may be ordered from now on. */

@@ -130,8 +130,9 @@ public sealed interface Line {
      * A time in which only planned work was under way, such as a move. The next fault waits for every call that began in it.
      *
      * @param https the nodes whose HTTPS callers it must not disturb either
+     * @param deposed whether some leader may have lost its place without handing over
      */
-    record Planned(long start, long end, String work, Set<Integer> https) implements Line {}
+    record Planned(long start, long end, String work, Set<Integer> https, boolean deposed) implements Line {}
 
     /**
      * A time in which the machine had nothing to spare, by the rig's own measure.

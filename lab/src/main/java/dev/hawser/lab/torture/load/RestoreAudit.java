@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
 public final class RestoreAudit {
     private static final int AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration BEHIND_FOR = Duration.ofSeconds(5);
+    private static final int ANY_NODE = 0;
     /** Only an id above all of its stream's needs no archive. A fault may have written a UUID, and longer is greater. */
     private static final String GREATEST_IDS = "written-while-the-archive-is-not-mounted-";
 
@@ -49,24 +50,29 @@ public final class RestoreAudit {
 
     /** The restored cluster's answers are not part of the history, in which nothing is ever lost. */
     public void check(HawserClient restored) throws IOException, InterruptedException {
-        check(restored, PATIENCE, Set.of(ErrorCode.LOST_IN_RESTORE));
+        check(restored, List.of(ANY_NODE), Set.of(ErrorCode.LOST_IN_RESTORE));
     }
 
     /**
-     * A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. The
-     * client then asks again until its deadline, which may find it waiting for an answer.
+     * A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. A client
+     * would ask again until its deadline, so each node is asked once.
      */
-    public void checkPutBack(HawserClient putBack) throws IOException, InterruptedException {
-        check(putBack, BEHIND_FOR, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND, ErrorCode.UNAVAILABLE));
+    public void checkPutBack(HawserClient putBack, List<Integer> nodes) throws IOException, InterruptedException {
+        check(putBack, nodes, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND));
     }
 
-    private void check(HawserClient client, Duration untilRefused, Set<ErrorCode> refusals)
+    private void check(HawserClient client, List<Integer> nodes, Set<ErrorCode> refusals)
             throws IOException, InterruptedException {
-        Parallel.forEach(AT_ONCE, tails.entrySet(),
-                each -> check(client.withTimeout(PATIENCE), each.getKey(), each.getValue(),
-                        when -> require(client.withTimeout(untilRefused), each.getKey(), when,
-                                each.getKey().read(1, 1, false, each.getValue().lostToken),
-                                reply -> reply instanceof Reply.Failure failure && refusals.contains(failure.code()))));
+        HawserClient patient = client.withTimeout(PATIENCE);
+        Parallel.forEach(AT_ONCE, tails.entrySet(), each -> check(patient, each.getKey(), each.getValue(), when -> {
+            Request read = each.getKey().read(1, 1, false, each.getValue().lostToken);
+            List<Reply> replies = nodes.stream().map(node -> patient.atNode(node).send(read)).toList().stream()
+                    .map(CompletableFuture::join).toList();
+            if (!replies.stream().allMatch(Reply.Failure.class::isInstance)
+                    || replies.stream().noneMatch(reply -> refusals.contains(((Reply.Failure) reply).code()))) {
+                complain(each.getKey(), when, replies.stream().map(RestoreAudit::describe).toList().toString());
+            }
+        }));
     }
 
     private void check(HawserClient client, Account account, Tail tail, Consumer<String> tryLostToken) {
@@ -96,9 +102,16 @@ public final class RestoreAudit {
     private Reply require(HawserClient client, Account account, String what, Request request, Predicate<Reply> right) {
         Reply reply = client.send(request).join();
         if (!right.test(reply)) {
-            caller.recorder.stuck("after the restore, " + what + " of " + account.stream + " gets "
-                    + (reply instanceof Reply.Page page ? "a page with head " + page.head() : reply));
+            complain(account, what, describe(reply));
         }
         return reply;
+    }
+
+    private void complain(Account account, String what, String got) {
+        caller.recorder.stuck("after the restore, " + what + " of " + account.stream + " gets " + got);
+    }
+
+    private static String describe(Reply reply) {
+        return reply instanceof Reply.Page page ? "a page with head " + page.head() : reply.toString();
     }
 }

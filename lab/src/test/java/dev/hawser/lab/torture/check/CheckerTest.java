@@ -58,7 +58,8 @@ class CheckerTest {
         return new Case(name, Set.of(), List.of(lines));
     }
 
-    private static final Line MOVE = new Line.Planned(5, 11, "move", Set.of(1));
+    private static final Line MOVE = new Line.Planned(5, 11, "move", Set.of(1), false);
+    private static final Line MOVE_WITH_ELECTIONS = new Line.Planned(5, 11, "move", Set.of(1), true);
     private static final Line CROWDED = new Line.Crowded(6, 12, true);
 
     private static final List<Case> CASES = List.of(
@@ -251,7 +252,7 @@ class CheckerTest {
                     acked(10, "a", 1)),
             bad("a retired key seals", Rule.RETIRED_KEY, new Line.LateSeal(1, 0, 9, 2, 1, 2)),
             bad("an append fails during a move", Rule.DISTURBED, MOVE, givenUp(CLIENT, 0, 5, "unavailable")),
-            good("the same before it", new Line.Planned(11, 20, "move", Set.of()),
+            good("the same before it", new Line.Planned(11, 20, "move", Set.of(), false),
                     givenUp(CLIENT, 0, 5, "unavailable")),
             bad("a read fails during a move", Rule.DISTURBED, MOVE,
                     new Line.Read(new Call(1, 10, 15, CLIENT, 0, "behind", null), S, new Line.Query(1, 1, false, null),
@@ -266,7 +267,10 @@ class CheckerTest {
             good("others fill it", MOVE, CROWDED, givenUp(CLIENT, 0, 5, "overloaded")),
             good("a node on it gives up passing a call on", MOVE, CROWDED,
                     givenUp(HTTP, 1, 5_000_000, "unavailable")),
-            good("its leader is deposed", MOVE, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            good("its leader is deposed", MOVE_WITH_ELECTIONS, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("no leader is", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("one is on a machine with room", Rule.DISTURBED, MOVE_WITH_ELECTIONS,
+                    givenUp(HTTP, 1, 5, "outcome_unknown")),
             bad("it refuses at once", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "unavailable")),
             bad("the client gives up on it", Rule.DISTURBED, MOVE, CROWDED,
                     givenUp(CLIENT, 0, 10_000_000, "unavailable")),
