@@ -78,7 +78,7 @@ public interface Store extends StoreReads, AutoCloseable {
 
     /**
      * Gives a replica a base. If it has committed the base's end, it gives up its entries through
-     * {@link StoredBase#trimmed}, which ends a run. Otherwise it gives up all, and its log goes on from that end. The
+     * {@link StoredBase#trimmed}, which ends a run, and may be the last that it gave up before. Otherwise it gives up all, and its log goes on from that end. The
      * base's heads must be {@link Trims#keep kept} already.
      */
     void rebase(StoredBase base);

@@ -24,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trimming against a model: nothing after a base is lost, whenever the power goes, and the folder stops growing. */
 class TrimTest {
@@ -126,8 +128,9 @@ class TrimTest {
         return s.files("index-").stream().mapToLong(s.disk::usedBytes).sum();
     }
 
-    @Test
-    void nothingAfterABaseIsLostWhenThePowerGoes() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingAfterABaseIsLostWhenThePowerGoes(boolean renewsBases) throws IOException {
         for (int seed = 0; seed < 60; seed++) {
             random = new SplittableRandom(seed);
             logs.forEach(List::clear);
@@ -135,6 +138,9 @@ class TrimTest {
             SteppedStore s = new SteppedStore(seed);
             for (int step = 0; step < 1500; step++) {
                 act(s);
+                if (renewsBases && random.nextInt(10) == 0) {
+                    renewBase(s, random.nextInt(SHARDS));
+                }
             }
             s.settle();
             markDurable();
@@ -289,6 +295,13 @@ class TrimTest {
     private void trim(SteppedStore s, int shard, int through) {
         if (through > s.store.trims().trimmed(shard)) {
             s.store.rebase(base(shard, random.nextInt(through, logs.get(shard).size() + 1), through));
+        }
+    }
+
+    private void renewBase(SteppedStore s, int shard) {
+        int trimmed = (int) s.store.trims().trimmed(shard);
+        if (trimmed > 0) {
+            s.store.rebase(base(shard, logs.get(shard).size(), trimmed));
         }
     }
 

@@ -81,7 +81,7 @@ final class Trimmer {
         return own;
     }
 
-    /** {@code through} ends a stored run, and the newest committed certificate covers it. */
+    /** {@code through} ends a stored run, and the newest committed certificate covers it. If it is trimmed already, only the base is new. */
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
         ArchiveCertificate certificate = newest(shard);
@@ -98,12 +98,23 @@ final class Trimmer {
                 retryAt.put(shard.id, loop.now() + RETRY_NANOS);
                 return;
             }
-            LogPosition trimmed = log.position(preparation.through());
-            if (trimmed != null && preparation.through() > loop.store.trims().trimmed(shard.id)
+            LogPosition trimmed = trimmedAfter(shard, base, preparation.through());
+            if (trimmed != null
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
             }
         });
+    }
+
+    /** Null if the replica is already as far on. */
+    private @Nullable LogPosition trimmedAfter(HostedShard shard, Base next, long through) {
+        StoredBase last = loop.store.trims().base(shard.id);
+        if (last == null || through > last.trimmed().index()) {
+            return shard.replica.log().position(through);
+        }
+        return through == last.trimmed().index() && next.end().index() > last.base().end().index()
+                ? last.trimmed()
+                : null;
     }
 
     /**

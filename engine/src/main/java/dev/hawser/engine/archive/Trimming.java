@@ -1,6 +1,7 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.DiskSpace;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -12,8 +13,10 @@ import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -138,9 +141,26 @@ final class Trimming {
         overdue.set(asked.shard.id, verdict.overdue());
         if (verdict.trimTo() == 0) {
             trimmedUnder.put(asked.shard.id, asked.certified);
+            renewBase(asked.shard);
         } else if (!asked.shard.isDropped()) {
             trimmer.trim(asked.shard, verdict.trimTo());
         }
+    }
+
+    /** In an outage a leader has only its own base to offer. Once its signers have left, new members could not help to prove it. */
+    private void renewBase(HostedShard shard) {
+        StoredBase stored = loop.store.trims().base(shard.id);
+        ArchiveCertificate newest = shard.replica.log().archived();
+        if (stored != null && newest != null && newest.through() > stored.certificate().through() && !shard.isDropped()
+                && !isInForce(stored.certificate()) && isInForce(newest)
+                && loop.directory.level() >= Build.THIRD_LEVEL && loop.store.health() == Store.Health.OK) {
+            trimmer.trim(shard, stored.trimmed().index());
+        }
+    }
+
+    private boolean isInForce(ArchiveCertificate certificate) {
+        ArchiveStatement statement = certificate.statement();
+        return offers.areInForce(statement.shard(), statement.generation(), certificate.seals());
     }
 
     /** What was true of the last volume says nothing of the next. */

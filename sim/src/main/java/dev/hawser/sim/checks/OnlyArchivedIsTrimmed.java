@@ -51,7 +51,11 @@ final class OnlyArchivedIsTrimmed extends Check {
             History.Fact fact = log.get((int) index - 1);
             if (!holds(archived, fact)) {
                 Configuration members = history.configuration(base.shard());
-                require(!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact),
+                // A newer base that trims nothing more gives up no copy of what a learner was let start without.
+                boolean asBefore = stored.trimmed().index() == boot.store().trims().trimmed(base.shard())
+                        && lacking.stream().anyMatch(each -> each.fact.equals(fact));
+                require(asBefore
+                        || (!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact)),
                         () -> boot + " trims " + fact + ", which the archive lacks");
                 lacking.add(new Lacking(archived, fact));
             } else if (found.getOrDefault(base.digest(), 0L) == index - 1) {

@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.scenarios.Archiving.archive;
 import static dev.hawser.sim.scenarios.Archiving.assertNothingIsTrimmed;
 import static dev.hawser.sim.scenarios.Archiving.commit;
 import static dev.hawser.sim.scenarios.Archiving.followers;
@@ -381,6 +382,29 @@ class TrimmingTest {
             s.moveAndWait(s.d, s.a, s.b);
             s.until("D leads", () -> s.replica(s.d).takesProposals());
             assertEquals(8, s.commit(List.of(s.d), withGreatestId(s, 7)).version());
+        });
+    }
+
+    /** D lacks the entry with the certificate of the others' last trim, and so can seal no checkpoint on it. */
+    @Test
+    void soDoesAnEmptiedReplicaAfterAMove() {
+        play(s -> {
+            trimAll(s, 5);
+            s.world.localRetentionBytes = 0;
+            restart(s, s.nodes);
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archive(s, archivist, 1);
+            archive(s, archivist, 1);
+            long kept = trimmed(s.a);
+            s.moveAndWait(s.a, s.b, s.d);
+            archivist.flushAll();
+            s.run(3 * SECOND);
+
+            s.world.archive.set(Fault.DOWN, 1);
+            s.b.wipe();
+            s.b.start();
+            s.within(30 * SECOND, "it has its shard again", () -> s.replica(s.b).answers());
+            assertEquals(kept, trimmed(s.a));
         });
     }
 

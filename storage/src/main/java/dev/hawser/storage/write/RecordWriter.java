@@ -185,7 +185,7 @@ public final class RecordWriter {
 
     public void rebase(StoredBase stored) {
         StoredReplica replica = catalog.findOrCreate(stored.base().shard());
-        Invariant.check(stored.trimmed().index() > replica.trimmedIndex()
+        Invariant.check(stored.trimmed().index() >= replica.trimmedIndex()
                 && stored.trimmed().index() <= stored.certificate().through(),
                 "a certificate covers all that is trimmed");
         // A replay that has not committed the base's end starts the log afresh.
