@@ -6,6 +6,7 @@
 |---|---|---|
 | Every reply of a misled node was hidden. | Only those of the shard that was forged there, or all if the directory was. | Nothing, in 600 thief seeds |
 | Recovery vouched after a forgery. | It does not. | 6 of those seeds: [K3](k3-misled-nodes.md) |
+| Recovery vouched whenever a removed node had a seat. | Only while such a shard has no majority that counts. | Nothing, in 1,800 plain seeds, 250 with a thief and 60 with an archive |
 | No seed had a thief and an archive. | `sim/run --thief --archive`, which ends with a restore | Nothing, in 400 seeds |
 | No seed cut a log inside a run. | 36 of the first 60 seeds of `--resize` do. | Nothing |
 | A retirement is judged by the product's own rule. | Unchanged | |

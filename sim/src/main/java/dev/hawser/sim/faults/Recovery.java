@@ -14,6 +14,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -139,7 +140,7 @@ public final class Recovery {
                 throw new Violation("progress", found);
             }
             List.copyOf(world.machines()).forEach(this::tend);
-            if (world.scheduler.now() >= vouchAt && hasRemovedMember()) {
+            if (world.scheduler.now() >= vouchAt && waitsForARemovedMember()) {
                 vouchAt = world.scheduler.now() + VOUCH_AFTER;
                 vouch.run();
             }
@@ -164,10 +165,19 @@ public final class Recovery {
         }
     }
 
-    private boolean hasRemovedMember() {
+    private boolean waitsForARemovedMember() {
         Topology topology = world.history.directory().topology();
-        return topology.nodes().stream()
-                .anyMatch(node -> node.removed() && !topology.hostedShards(node.id()).isEmpty());
+        return topology.shards().anyMatch(shard -> topology.placement(shard).generations().stream()
+                .skip(topology.placement(shard).settled()).map(Placement.Generation::voters)
+                .anyMatch(voters -> voters.stream().anyMatch(node -> topology.node(node).removed())
+                        && voters.stream().filter(node -> !topology.node(node).removed() && counts(node, shard))
+                                .count() < Shards.majority(voters.size())));
+    }
+
+    private boolean counts(int node, int shard) {
+        Boot boot = world.machine(node).boot();
+        Replica replica = boot == null ? null : boot.engine().replica(shard);
+        return replica != null && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
     }
 
     private List<Boot> members(int shard) {
