@@ -50,3 +50,38 @@ No test file or planted bug was deleted, and no seed was changed. Three tests we
 | `RenewalTest`, a worn connection | Counts the appends that its node got, and not those of all nodes | It failed on a very busy machine, where a late append is also offered to another node. A resend after a renewal goes to the same node, and still counts. |
 | Torture | An HTTPS call gets 10 s, from 4. | A node may take 5 s, so the rig gave up first and the call could not be judged. |
 | `CheckerTest` | Three cases of a node that had not heard of a revocation are gone. | Torture now waits as the command does, so no node is excused. |
+
+## A second check, by another model
+
+It read every changed or removed line of the tests, the simulator and torture from `0f12fdce` to `dc32a8b9`, which includes the first checker's own changes.
+No test or planted bug was deleted, and no seed was changed.
+
+| Test | Had become | Now |
+|---|---|---|
+| Torture's `PlannedWorkRules` | Any HTTPS append could end as unknown on a full machine. | Only during work that saw an election. [A real bug](rotation-cuts-forwarded-appends.md) then failed it. |
+| Torture's `RestoreAudit`, after a put-back | A lost token could get `unavailable`, which a dead shard gives too. | Each node is asked once. None may serve it, and one must say `behind` or `bad_token`. |
+| The planted `block-ack-after-a-cut` | It survived: since [K2](k2-cut-within-a-term.md) such a cut also costs the seat, which alone stops the ack. | It takes out both rules. With only K2's out, its script passes. |
+| The known bug in `HttpsTrustTest` | Any other exception passed for the symptom. | Only a call that succeeds |
+| The one in `AbandonedArchiveTest` | Any restore that did not refuse passed, the right one too. | Only one that takes what was given up |
+| The one in `ConnectionTest` | A refusal of the flood could stand for the newcomer's. | Only the newcomer's |
+
+| As strict, or stricter | Why |
+|---|---|
+| `ReadYourWrites`, `PlacementTest`, `CrashModelTest`, `TrimmingTest`, `ResumeTest`, `RenewalTest`, `CheckerTest` | As the tables above say |
+| Torture's revocations, token reads at a minority, and planned work | Each judges all that it did, and more. Two kinds of planned work never shared a step. |
+| Torture's new clients | They are left out once every founding seed may be gone, when none could find the cluster. |
+| Torture's `archive` | Its first flush became 300 volumes. |
+| Torture's put-back | It deletes every `directory-` line of the trust file, as the manual now says. |
+| `HandshakeBudgetTest`, strangers together | Exact, at the two bursts that [S8](s8-one-host-shuts-out-others.md) records as its cost |
+| `HostilePeerTest`, a repeated report | It holds back the liar's honest engine, which would withdraw the lie. |
+| `FullDisksTest` | Three seeds and not one, and every full disk must empty, not one of them. |
+| `ArchiveProceduresTest`, `ArchiveVerdictsTest`, `StolenAuthorityTest`, `HttpsNetworkTest`, `ReadFeedTest`, `FailingStoreTest`, `UncommittedRunsTest`, `LongCallsTest` | Shared set-ups, or scripts that moved to another class, with the same assertions and numbers |
+
+These had not been seen to fail. Each now did, with its own symptom, once its fix was taken out, and passed with it.
+
+| Commit | Test | Without the fix |
+|---|---|---|
+| `e59e3f99` | `ArchiveStatusTest.aShardWithNoLeaderIsNotSaidToHaveNoLag` | "no lag" |
+| `9c75ede4` | `ArchiveStatusTest.aMoveIsNotCompleteWhileALeaderUsesTheOldPlace` | The flush exits with 0. |
+| `06cadb53` | `RacingCommandsTest.aSlowClockLosesNoRecordAndKeepsNoOperatorLockedOut` | The record is refused as expired. With only the other half out, the new admin key is unknown. |
+| `386f7fec` | `RacingCommandsTest.aBundleFromBeforeTheAuthorityChangedIsNotAdded` | The node is added. |
