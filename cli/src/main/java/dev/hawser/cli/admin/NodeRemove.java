@@ -1,9 +1,15 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.Sparing;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -19,7 +25,7 @@ public final class NodeRemove extends AdminCommand {
     @Parameters(paramLabel = "N", description = "The node.")
     private int node;
 
-    @Option(names = "--force", description = "Remove it even if a shard loses its majority. That shard may never recover.")
+    @Option(names = "--force", description = "Remove it even if a shard loses its majority, and so may never recover, or if its drain has not ended.")
     private boolean force;
 
     @Mixin
@@ -68,8 +74,24 @@ public final class NodeRemove extends AdminCommand {
         if (!force) {
             requireSpare(Sparing.ofStop(status, Set.of(node)),
                     "Bring those back or drain node " + node + " first; --force removes it regardless.");
+            requireNoDrainUnderWay(status);
         }
         return Mover.departure(Mover.successors(status, node),
                 force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, status.directory().version()));
+    }
+
+    /** A drain waits while the archive cannot be read back, and a removal would then give up what it waits for. */
+    private void requireNoDrainUnderWay(ClusterStatus status) {
+        ArchiveSummary archive = ArchiveSummary.of(status);
+        List<Integer> archived = status.topology().hostedShards(node).stream().filter(shard -> {
+            NodeArchive.Shard measured = archive.shards().get(shard);
+            return shard != Shards.DIRECTORY && (measured == null || measured.archived() > 0);
+        }).toList();
+        if (status.topology().node(node).state() == NodeState.DRAINING && status.reports().containsKey(node)
+                && archive.location() != null && !archived.isEmpty()) {
+            throw CliException.failed("node " + node + "'s drain of " + Names.shards(archived)
+                    + " has not ended, and it may have the last copies of events that the archive has damaged."
+                    + " Wait for it, and see `hawser archive status`; --force removes it regardless.");
+        }
     }
 }

@@ -7,11 +7,14 @@ import static dev.hawser.cli.admin.Vaults.restore;
 import static dev.hawser.cli.admin.Vaults.restored;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.testkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -84,6 +87,50 @@ class ArchiveProceduresTest {
             restored.await("node 4 has it all",
                     () -> restored.run("read acme s --raw --node 4").out().equals("1234"));
             restored.ok("archive verify");
+        }
+    }
+
+    /** Nodes use only the new place, which lacks what the old one has gained until that is copied too. */
+    @Test
+    void whatWasTrimmedDuringAMovesFirstCopyDoesNotReadUntilItsSecond() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path next = dir.resolve("next");
+        try (var cluster = archiving(dir, 1, Map.of("local-retention", "1MiB"))) {
+            cluster.ok("tenant create acme");
+            append(cluster, '1');
+            flush(cluster);
+            Vaults.copy(vault, next);
+            append(cluster, '2');
+            flush(cluster);
+            Vaults.trimPastWhatIsArchived(cluster);
+            cluster.ok("archive set " + next);
+
+            String read = "read acme s --from 2 --limit 1 --raw";
+            OperatedCluster.Ran early = cluster.run(read);
+            KnownBug.shows("this needs the archive", () -> assertEquals("2", early.out(), early::err));
+            Vaults.copy(vault, next);
+            cluster.await("it reads", () -> cluster.run(read).out().equals("2"));
+        }
+    }
+
+    /** Here the drain waits for its only spare. The command cannot tell that from a wait for a damaged volume. */
+    @Test
+    void aRunningNodeIsNotRemovedBeforeItsDrainEnds() throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 6, 1, Map.of())) {
+            cluster.ok("archive set " + dir.resolve("vault"));
+            cluster.ok("tenant create acme");
+            append(cluster, '1');
+            flush(cluster);
+            List<Integer> members = cluster.status().at("/shards/0/members").valueStream().map(JsonNode::asInt)
+                    .toList();
+            int spare = IntStream.rangeClosed(1, 6).filter(node -> !members.contains(node)).findFirst().orElseThrow();
+            int drained = members.getFirst();
+            cluster.stop(spare);
+            cluster.ok("node drain " + drained + " --no-wait");
+            cluster.refused("node remove " + drained + " --no-wait", "drain of shard 0 has not ended");
+
+            cluster.start(spare);
+            cluster.await("the drain ends", () -> cluster.run("node remove " + drained + " --no-wait").exit() == 0);
         }
     }
 

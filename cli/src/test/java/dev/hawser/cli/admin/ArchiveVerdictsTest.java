@@ -18,7 +18,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -40,13 +39,7 @@ class ArchiveVerdictsTest {
             append(cluster, new byte[1]);
             flush(cluster);
             List<Path> copied = files(vault);
-            long archived = cluster.ok("archive status --json").json().get("archived_entries").asLong();
-            cluster.await("every node has trimmed more than the copy has", () -> {
-                append(cluster, new byte[500_000]);
-                flush(cluster);
-                return Stream.of(1, 2, 3)
-                        .allMatch(node -> cluster.running(node).engine().store().trims().trimmed(0) > archived);
-            });
+            Vaults.trimPastWhatIsArchived(cluster);
             Vaults.copy(vault, whole);
 
             for (Path file : files(vault)) {

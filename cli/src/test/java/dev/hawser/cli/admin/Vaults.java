@@ -85,6 +85,17 @@ final class Vaults {
         cluster.ok("archive flush --timeout 60");
     }
 
+    /** Appends to acme's stream until each of three nodes has trimmed more of shard 0 than the archive has now. */
+    static void trimPastWhatIsArchived(OperatedCluster cluster) throws Exception {
+        long archived = cluster.ok("archive status --json").json().get("archived_entries").asLong();
+        cluster.await("every node has trimmed more", () -> {
+            append(cluster, new byte[500_000]);
+            flush(cluster);
+            return Stream.of(1, 2, 3)
+                    .allMatch(node -> cluster.running(node).engine().store().trims().trimmed(0) > archived);
+        });
+    }
+
     /** To acme's stream {@code s}. */
     static void append(OperatedCluster cluster, byte[] data) {
         OperatedCluster.Ran appended = cluster.run(cluster.profile, data, "append acme s --format binary");
