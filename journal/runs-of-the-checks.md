@@ -289,3 +289,37 @@ The fifteen JVMs shared ten cores and restarted together, so these times say lit
 
 Not covered: forged frames on real sockets, `frames-in-flight`, roll calls under faults, a real S3 server, a restore on separate machines, clock skew there, and a neighbour's share
 beyond torture's rule. `shards move` on the five machines met the blackout before it could give its order, so their shards moved only by the rebalance and the removal.
+
+## After the fixes that followed b6150dae
+
+A model that wrote none of those fixes made these runs, once each, on five cores that they shared.
+
+### Planted bugs
+
+At d91a99f1 every check passed with no bug planted, and all 216 patches applied. **215 were caught: 73 by seeds and 142 by scripts.** The run was split among four
+processes, of which one made the run with no bug. It took 76 minutes.
+
+| | |
+|---|---|
+| `block-ack-after-a-cut` survived. | Its rule is now covered twice, so [the patch takes out both](bugs/replaced-tests.md#a-second-check-by-another-model). |
+| `believe-a-minoritys-routes`, `ignore-a-contradiction` | Caught by an exception, and not by a named check |
+| `trim-before-the-commit` | Caught only at seed 97 of its 100 |
+| At 5c220194, the five new patches and the three changed ones | All caught. The other 213 still applied, and were not run again. |
+
+With its planted bug in place of its fix, new seeds from 20270108000 found each of these bugs.
+
+| Bug | Planted | Seeds that failed |
+|---|---|---|
+| [L1](bugs/l1-fresh-read-across-a-move.md) | `read-across-a-move` | 3 of 119 of `--resize` |
+| [L2](bugs/l2-old-copy-elects-itself.md) | `stand-without-listening` | 3 of 7 of `--resize` |
+| [L4](bugs/l4-remove-beside-drain.md) | `order-on-a-stale-look` | 2 of 18 plain ones |
+
+### Torture, with planned work alone
+
+Six nodes ran beside the planted bugs, so their cores were never idle. No rule of safety was broken.
+
+| Seed | Faults | Result |
+|---|---|---|
+| 20270301 | Nine of five kinds, and a put-back | One HTTPS append got 504 in a rotation: [a bug](bugs/rotation-cuts-forwarded-appends.md). |
+| 20270302, twice, the second time with logging added | Rotations | Two such appends each time |
+| 20270302, with the fix | Seven rotations | None in the six later ones. **It failed on progress in the first:** the Java client gave up on two appends after 10 s. Calls were that slow before the key changed, the nodes logged that they kept being paused, and four other runs had the same cores. Not run again with room. |

@@ -53,7 +53,7 @@ No test file or planted bug was deleted, and no seed was changed. Three tests we
 
 ## A second check, by another model
 
-It read every changed or removed line of the tests, the simulator and torture from `0f12fdce` to `dc32a8b9`, which includes the first checker's own changes.
+It read every changed or removed line of the tests, the simulator and torture from `0f12fdce` to `5951adb7`, which includes the first checker's own changes.
 No test or planted bug was deleted, and no seed was changed.
 
 | Test | Had become | Now |
@@ -73,6 +73,7 @@ No test or planted bug was deleted, and no seed was changed.
 | Torture's `archive` | Its first flush became 300 volumes. |
 | Torture's put-back | It deletes every `directory-` line of the trust file, as the manual now says. |
 | `HandshakeBudgetTest`, strangers together | Exact, at the two bursts that [S8](s8-one-host-shuts-out-others.md) records as its cost |
+| `OnlyArchivedIsTrimmed`, a renewed base | It is judged before the store changes, and passes only if it trims nothing more. |
 | `HostilePeerTest`, a repeated report | It holds back the liar's honest engine, which would withdraw the lie. |
 | `FullDisksTest` | Three seeds and not one, and every full disk must empty, not one of them. |
 | `ArchiveProceduresTest`, `ArchiveVerdictsTest`, `StolenAuthorityTest`, `HttpsNetworkTest`, `ReadFeedTest`, `FailingStoreTest`, `UncommittedRunsTest`, `LongCallsTest` | Shared set-ups, or scripts that moved to another class, with the same assertions and numbers |
