@@ -8,3 +8,5 @@
 - **Cost.** None.
 - **A variant.** Another model tester resumed with a tenant's own profile, which no rotation rewrites, and got a file that the current root refuses. The partial file is now also judged by the
   key floors in the routes that the client has just had proved. The test is `UnevenWorkTest.anExportStartsAgainAfterARotationThatItsProfileHasNotHeardOf`. A put-back is [another](export-lock-and-put-back.md).
+- **Another.** A third found the same after a cluster had grown from one node, since the routes gave only their key floors. They now also give the sizes of the directory and the shards. The test is
+  `anExportStartsAgainAfterGrowthThatItsProfileHasNotHeardOf`.

@@ -6,6 +6,7 @@ import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ClusterMap;
@@ -20,6 +21,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -85,16 +87,21 @@ public final class TrustRoots {
         return TrustRoot.of(Hash.parse(profile.cluster()), profile.retirements());
     }
 
-    /** With the keys that signed routes retire as well. Only an operator's own profile is rewritten when keys are. */
+    /** With the retired keys and the growth that signed routes show. Only an operator's own profile is told of those. */
     static TrustRoot updated(TrustRoot root, ClusterMap proven) {
         Retirements known = root.retirements();
         Map<Integer, Long> floors = new HashMap<>(known.keyFloors());
         IntStream.rangeClosed(1, proven.nodes().size()).filter(node -> proven.keyFloor(node) > known.keyFloor(node))
                 .forEach(node -> floors.put(node, proven.keyFloor(node)));
+        ClusterMap.Seating directory = proven.seating(Shards.DIRECTORY);
+        Map<Integer, List<Integer>> members = new HashMap<>(known.directoryMembers());
+        members.putIfAbsent(directory.settled(), directory.generations().getFirst());
+        int signers = IntStream.range(0, proven.shardCount())
+                .map(shard -> Shards.majority(proven.seating(shard).generations().getFirst().size())).min().orElse(0);
         return TrustRoot.of(clusterOf(root),
-                new Retirements(known.version(), known.authorityFloor(), floors, known.authorityKeys(),
-                        known.directoryMembers(), known.directoryGeneration(), known.routesVersion(),
-                        known.shardSigners()));
+                new Retirements(Math.max(known.version(), proven.version()), known.authorityFloor(), floors,
+                        known.authorityKeys(), members, Math.max(known.directoryGeneration(), directory.settled()),
+                        known.routesVersion(), signers));
     }
 
     private static TrustRoot firstAuthority(Path file, byte[] pem) {

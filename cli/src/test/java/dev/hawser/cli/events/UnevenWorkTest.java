@@ -148,6 +148,20 @@ class UnevenWorkTest {
     }
 
     @Test
+    void anExportStartsAgainAfterGrowthThatItsProfileHasNotHeardOf() throws Exception {
+        try (CommandedCluster grown = new CommandedCluster(ClusterSpec.of(1, 1, Ports.freeBase(2)))) {
+            grown.hawser(0, "tenant", "create", "grown");
+            Path out = exportHalf(grown, "grown");
+            Path own = dir.resolve("own.profile");
+            grown.hawser(0, "credential", "create", "grown", "--out", own.toString());
+            grown.hawser(0, "node", "add");
+            grown.nodes.rescan();
+            grown.as(own, 0, "export", "grown", "--out", out.toString());
+            grown.hawser(0, "verify", out.toString());
+        }
+    }
+
+    @Test
     void anExportWhoseEntriesAPutBackHasLostStartsAgain() throws Exception {
         cluster.hawser(0, "tenant", "create", "lost");
         cluster.nodes.stopAll();
@@ -155,7 +169,7 @@ class UnevenWorkTest {
             copy(node.data(), dir.resolve("copy" + node.id()));
         }
         cluster.nodes.up(_ -> {});
-        Path out = exportHalf("lost");
+        Path out = exportHalf(cluster, "lost");
         cluster.nodes.stopAll();
         for (LocalNode node : cluster.nodes.nodes()) {
             Folders.delete(node.data());
@@ -175,14 +189,14 @@ class UnevenWorkTest {
 
     private Path halfExported(String tenant) throws IOException {
         cluster.hawser(0, "tenant", "create", tenant);
-        return exportHalf(tenant);
+        return exportHalf(cluster, tenant);
     }
 
     /** Leaves what an interrupted export would, and returns its {@code --out}. */
-    private Path exportHalf(String tenant) throws IOException {
-        cluster.client.append(tenant, "s", List.of(Events.binary("", new byte[100_000])));
+    private Path exportHalf(CommandedCluster from, String tenant) throws IOException {
+        from.client.append(tenant, "s", List.of(Events.binary("", new byte[100_000])));
         Path out = dir.resolve(tenant + ".export");
-        cluster.hawser(0, "export", tenant, "--out", out.toString());
+        from.hawser(0, "export", tenant, "--out", out.toString());
         byte[] whole = Files.readAllBytes(out);
         Files.delete(out);
         Files.write(partialOf(out), Arrays.copyOf(whole, whole.length / 2));
