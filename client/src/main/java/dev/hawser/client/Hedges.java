@@ -77,6 +77,11 @@ final class Hedges {
                 && (leaderMoved || (call.bytes <= MOST_APPEND_BYTES && channel.appendHedges.spend()));
     }
 
+    static boolean isPage(PendingCall call) {
+        return (call.request instanceof Request.Read read && read.limit() > 1)
+                || (call.request instanceof Request.Feed feed && feed.limit() > 0);
+    }
+
     static boolean isShortTokenRead(PendingCall call) {
         return call.request instanceof Request.Read read && read.token() != null && read.limit() <= MOST_EVENTS;
     }

@@ -81,6 +81,7 @@ public final class Importer {
     private final Map<Name, Lane> lanes = new HashMap<>();
     private final ArrayDeque<Lane> ready = new ArrayDeque<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private final LinkWindow window = new LinkWindow();
     private Runnable onProgress = () -> {};
     private long bufferedBytes;
     private long sentBytes;
@@ -194,15 +195,19 @@ public final class Importer {
     }
 
     private void send() {
-        while (sentBytes < SENT_BYTES && !ready.isEmpty()) {
+        while (sentBytes < SENT_BYTES / LinkWindow.MOST * window.allowed() && !ready.isEmpty()) {
             Lane lane = ready.remove();
             List<Event> events = nextAppend(lane);
             if (!events.isEmpty()) {
                 long bytes = APPEND_OVERHEAD_BYTES + events.stream().mapToLong(Importer::weight).sum();
                 sentBytes += bytes;
+                long sentAt = System.nanoTime();
                 sender.accept(new Request.Append(key, lane.name.tenant, lane.name.stream,
                         Request.Append.ANY_VERSION, events),
-                        reply -> deliver(new Answer(lane, events.size(), bytes, reply)));
+                        reply -> {
+                            window.ended(sentAt, reply instanceof Reply.Appended);
+                            deliver(new Answer(lane, events.size(), bytes, reply));
+                        });
             }
         }
     }

@@ -35,6 +35,11 @@ public interface Io extends Executor {
         /** When anything last arrived. Only its changes matter. */
         long heardNanos();
 
+        /** Whether part of a reply has arrived, and the rest is awaited. */
+        default boolean isInFrame() {
+            return false;
+        }
+
         long unsentBytes();
 
         /** The listener is called later, never from within this call. */

@@ -52,6 +52,9 @@ final class NodeChannel implements NodeConnection.Listener {
     private static final int LONGEST_LATENESS_MILLIS = 1500;
     /** Lateness is forgotten this many times more slowly than time passes. */
     private static final int LATENESS_MEMORY = 16;
+    /** The longest that any node is waited for in silence, however slow it has been. */
+    private static final int LONG_SILENCE_MILLIS = SILENT_MILLIS + 2 * (LONGEST_LATENESS_MILLIS - 2 * PING_MILLIS);
+    private static final int DELIVERING_MILLIS = 100;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
     private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -86,6 +89,7 @@ final class NodeChannel implements NodeConnection.Listener {
     private long heardAt;
     private long lateUntil;
     private int quietMillis;
+    private int inFrameMillis;
     private int nextPingMillis;
     private int unansweredReads;
     /** The id of the last read that was overdue here, until the node answers it; otherwise 0. */
@@ -125,6 +129,15 @@ final class NodeChannel implements NodeConnection.Listener {
     /** Whether it is connected, and gets no answer. */
     boolean isSilent() {
         return connection != null && trouble != null;
+    }
+
+    boolean isLongSilent() {
+        return quietMillis >= LONG_SILENCE_MILLIS;
+    }
+
+    /** Whether replies have lately been arriving without a break. */
+    boolean isDelivering() {
+        return inFrameMillis == DELIVERING_MILLIS && trouble == null;
     }
 
     /** Whether it has no connection, and is not making one. */
@@ -236,6 +249,7 @@ final class NodeChannel implements NodeConnection.Listener {
     /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
     void tick(int millis) {
         Io.Connection open = connection;
+        inFrameMillis = open != null && open.isInFrame() ? Math.min(DELIVERING_MILLIS, inFrameMillis + millis) : 0;
         if (open == null ? dialling == null : (heard(open) || (unanswered.isEmpty() && trouble == null))) {
             quietMillis = 0;
             return;

@@ -166,6 +166,11 @@ final class RenewingConnection implements Io.Connection {
     }
 
     @Override
+    public boolean isInFrame() {
+        return current.open.isInFrame();
+    }
+
+    @Override
     public long unsentBytes() {
         return current.open.unsentBytes();
     }

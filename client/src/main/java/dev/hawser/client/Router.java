@@ -10,6 +10,7 @@ import dev.hawser.transport.Identity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Router implements NodeChannel.Observer {
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HINTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LINK_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Retries retries;
     final Hedges hedges;
@@ -33,11 +35,13 @@ final class Router implements NodeChannel.Observer {
     private final Witnesses witnesses;
     private final MetadataFetcher metadataFetcher;
     private final LeaseQueue leaseQueue;
+    private final AtomicLong linkBusyAt;
     private long hintsAskedAt;
 
     Router(IoThread ioThread, Shared shared, SharedRounds rounds) {
         this.ioThread = ioThread;
         this.rounds = rounds;
+        linkBusyAt = shared.linkBusyAt();
         routingTable = new RoutingTable(shared, ioThread.io, this);
         retries = new Retries(ioThread.io, this::dispatch, ioThread::wakeSoon);
         hedges = new Hedges(this::overdue, ioThread::wakeSoon);
@@ -49,6 +53,9 @@ final class Router implements NodeChannel.Observer {
 
     void tick(int millis) {
         routingTable.tick(millis);
+        if (routingTable.isAnyDelivering()) {
+            linkBusyAt.set(ioThread.now());
+        }
         witnesses.tick();
         leaseQueue.tick();
     }
@@ -186,6 +193,7 @@ final class Router implements NodeChannel.Observer {
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
                 : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
+                || (channel.isLongSilent() && Hedges.isPage(call))
                 || (call.isAppend() && hedges.takesCopyOfAppend(channel, call, otherLeader(channel, call) != 0, now))) {
             overdue(channel, call);
         }
@@ -435,7 +443,8 @@ final class Router implements NodeChannel.Observer {
 
     @Override
     public void overdue(NodeChannel channel, PendingCall call) {
-        if (channel.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()) {
+        if (channel.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()
+                && !waitsForTheLink(channel, call)) {
             call.abandonActive();
             if (call.request instanceof Request.Read) {
                 channel.readWasOverdue(call);
@@ -448,6 +457,13 @@ final class Router implements NodeChannel.Observer {
             call.hops = 0;
             dispatch(call);
         }
+    }
+
+    /** On a full link a page queues behind others, or its connection is starved. A copy would only share that link. */
+    private boolean waitsForTheLink(NodeChannel channel, PendingCall call) {
+        long busyAt = linkBusyAt.get();
+        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS && Hedges.isPage(call)
+                && !channel.isLongSilent() && ioThread.now() - call.sentAt < QUEUED_PATIENCE_NANOS + call.holdNanos();
     }
 
     @Override

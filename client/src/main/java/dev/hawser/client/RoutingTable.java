@@ -317,6 +317,10 @@ final class RoutingTable {
                 .allMatch(seed -> seed.failedSince(call.startedAt) && (!call.needsLease || seed.metAStranger()));
     }
 
+    boolean isAnyDelivering() {
+        return dialled.stream().anyMatch(NodeChannel::isDelivering);
+    }
+
     void tick(int millis) {
         List.copyOf(dialled).forEach(channel -> channel.tick(millis));
         detours.tick(millis);

@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
  * lie; its token makes every replica that serves one hold them all.
  */
 final class Scan implements Iterator<Reply.Page> {
-    private static final int PAGES_AHEAD = 8;
-
     private record Asked(ReadOptions range, CompletableFuture<Reply.Page> page) {}
 
     private final Function<ReadOptions, CompletableFuture<Reply.Page>> read;
     private final Function<CompletableFuture<Reply.Page>, Reply.Page> await;
     private final Deque<Asked> ahead = new ArrayDeque<>();
+    private final LinkWindow pages = new LinkWindow();
     private final int step;
     private final int longestPage;
     /** Where the next range starts, with the first page's token. Null until that page has come. */
@@ -60,7 +59,7 @@ final class Scan implements Iterator<Reply.Page> {
             ahead.addFirst(ask(rest.withLimit(asked.range.limit() - got)));
         }
         int size = fitting(page);
-        while (unasked > 0 && ahead.size() < PAGES_AHEAD) {
+        while (unasked > 0 && ahead.size() < pages.allowed()) {
             ReadOptions range = next.withLimit((int) Math.min(unasked, size));
             ahead.add(ask(range));
             unasked -= range.limit();
@@ -77,6 +76,7 @@ final class Scan implements Iterator<Reply.Page> {
     }
 
     private Asked ask(ReadOptions range) {
-        return new Asked(range, read.apply(range));
+        long askedAt = System.nanoTime();
+        return new Asked(range, read.apply(range).whenComplete((page, error) -> pages.ended(askedAt, error == null)));
     }
 }

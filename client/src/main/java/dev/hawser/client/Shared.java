@@ -12,12 +12,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param retirements those that the profile knows of
  * @param lastAnswers by address
  * @param leaders by shard
+ * @param linkBusyAt when replies were last arriving without a break, or {@link #NEVER}
  */
 record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
         Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers,
-        Map<Integer, Leaders.Seen> leaders) {
+        Map<Integer, Leaders.Seen> leaders, AtomicLong linkBusyAt) {
+    static final long NEVER = Long.MIN_VALUE;
+
     Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
         this(cluster, seeds, retirements, options, locations, new Passes(),
-                new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+                new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new AtomicLong(NEVER));
     }
 }

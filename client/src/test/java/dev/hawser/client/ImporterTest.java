@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
@@ -10,6 +11,9 @@ import dev.hawser.api.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,24 @@ class ImporterTest {
         Thread.sleep(patience.toMillis());
         importer.finish();
         assertEquals(added, importer.written());
+    }
+
+    @Test
+    void fewAppendsAreUnderWayWhileEachIsSlow() throws InterruptedException {
+        AtomicInteger underWay = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        Importer importer = new Importer((request, onReply) -> {
+            most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
+            CompletableFuture.delayedExecutor(1100, TimeUnit.MILLISECONDS).execute(() -> {
+                underWay.decrementAndGet();
+                onReply.accept(stored(1));
+            });
+        }, "key", Duration.ofMinutes(1));
+        for (int stream = 1; stream <= 5; stream++) {
+            importer.add(stream, "t", "s" + stream, Event.binary("e", "", new byte[1_000_000]));
+        }
+        importer.finish();
+        assertTrue(most.get() <= 2, most + " at once");
     }
 
     private Importer importer(Duration patience, IntFunction<Reply> answer) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,17 @@ class ScanTest {
         scan.next();
         assertThrows(CompletionException.class, scan::next);
         assertThrows(CompletionException.class, scan::next);
+    }
+
+    @Test
+    void aSlowPageIsFollowedByOneOnly() {
+        List<ReadOptions> asked = new ArrayList<>();
+        new Scan(range -> {
+            asked.add(range);
+            return read(range).thenApplyAsync(page -> page,
+                    CompletableFuture.delayedExecutor(2100, TimeUnit.MILLISECONDS));
+        }, CompletableFuture::join, ReadOptions.forward().withLimit(1), HEAD).next();
+        assertEquals(2, asked.size());
     }
 
     /** Cuts pages short at random, and grows by an event with each read. */

@@ -42,6 +42,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     private final Listener listener;
     private final AppendPace pace = new AppendPace(System.nanoTime());
     private int encodedBytes;
+    private volatile boolean inFrame;
 
     private NodeConnection(Sockets.Secured secured, Listener listener) {
         super(secured.channel());
@@ -177,6 +178,16 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     /** Asks the node for a sign of life, which moves {@link #heardNanos()}. */
     public void ping() {
         sendEmptyFrame();
+    }
+
+    /** Whether part of a frame has arrived, and the rest is awaited. */
+    public boolean isInFrame() {
+        return inFrame;
+    }
+
+    @Override
+    protected void buffering(int bytes) {
+        inFrame = bytes > 0;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +43,7 @@ public final class Follower implements AutoCloseable {
     /** As it stood when events last began to be held. */
     private @Nullable Instant deliveredCurrentAt;
     private int fetching;
+    private final LinkWindow ahead = new LinkWindow();
     /** Slots whose fetch is overdue, and has given up its room in the window. At most another window of them. */
     private final Set<Integer> late = new HashSet<>();
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
@@ -158,15 +160,20 @@ public final class Follower implements AutoCloseable {
 
     private void fetchDue() {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
-        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < FeedShards.WINDOW) {
+        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < FeedShards.WINDOW
+                && (narrow() || fetching < ahead.allowed())) {
             fetching++;
             ask(due.remove(), FETCH_EVENTS, narrow() ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX);
         }
     }
 
     private void ask(int slot, int limit, int waitMillis) {
+        long askedAt = System.nanoTime();
         CompletableFuture<Void> answer = shards.fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
                 .thenAccept(reply -> {
+                    if (limit > 0) {
+                        ahead.ended(askedAt, reply instanceof Slice);
+                    }
                     arrived.put(slot, reply);
                     if (closed) {
                         arrived.clear();

@@ -3,6 +3,7 @@ package dev.hawser.client.feed;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.LinkWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One reader's way through one source: the pages held for it, and where the next ones start. Under its owner's lock. */
 final class Track {
-    private static final int DEEPEST = 8;
     /** A page ends with the append that takes it past its size. */
     private static final int LARGEST_PAGE_BYTES = Limits.PAGE_BYTES + Limits.APPEND_BYTES;
 
@@ -41,6 +41,7 @@ final class Track {
         final long after;
         final int limit;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        private final long askedAt = System.nanoTime();
         private long charged;
         private boolean inFlight;
 
@@ -53,6 +54,7 @@ final class Track {
     private final Budget budget;
     /** By the position that each starts after. */
     private final NavigableMap<Long, Page> pages = new TreeMap<>();
+    private final LinkWindow ahead = new LinkWindow();
     private long usedAt = System.nanoTime();
     private long lastAfter = Long.MAX_VALUE;
     private long lastThrough;
@@ -77,7 +79,7 @@ final class Track {
             return null;
         }
         if (nearest.getValue().inFlight) {
-            depth = Math.min(DEEPEST, depth + 1);
+            depth = Math.min(LinkWindow.MOST, depth + 1);
         }
         return nearest.getValue();
     }
@@ -108,7 +110,7 @@ final class Track {
         if (!pages.containsKey(read.after) && !hold(read, StoredEvent.memory(page.events()))) {
             return wanted;
         }
-        while (pages.size() <= depth) {
+        while (pages.size() <= Math.min(depth, ahead.allowed())) {
             Page next = new Page(pages.size() == 1 ? page.through() : pages.lastKey() + stride, limit);
             if (pages.containsKey(next.after) || !hold(next, LARGEST_PAGE_BYTES)) {
                 break;
@@ -125,6 +127,7 @@ final class Track {
         budget.give(page.charged - kept);
         page.charged = kept;
         page.inFlight = false;
+        ahead.ended(page.askedAt, bytes > 0);
     }
 
     void clear() {

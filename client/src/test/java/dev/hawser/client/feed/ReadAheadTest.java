@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -50,6 +51,21 @@ class ReadAheadTest {
             assertTrue(more || page.through() >= committedBefore);
         }
         assertTrue(guesses.get() > 10);
+    }
+
+    @Test
+    void guessesThatAreSlowStayFew() {
+        AtomicInteger guesses = new AtomicInteger();
+        Feeds.Sender ahead = new ReadAhead(64 << 20).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            boolean slow = feed.waitMillis() > 0 && guesses.incrementAndGet() > 0;
+            return CompletableFuture.supplyAsync(() -> page(feed.after(), feed.after() + 10, true),
+                    CompletableFuture.delayedExecutor(slow ? 1100 : 0, TimeUnit.MILLISECONDS));
+        });
+        for (int read = 1; read <= 7; read++) {
+            ask(ahead, "a", 10L * (read - 1), 10);
+            assertTrue(guesses.get() <= Math.max(0, read - 2) + 2, guesses + " guesses for " + read + " pages");
+        }
     }
 
     @Test

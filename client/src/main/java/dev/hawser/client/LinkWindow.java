@@ -1,0 +1,32 @@
+package dev.hawser.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many pages a reader, or large appends an import, has under way. A slow link carries them in turn, and one that
+ * misses its deadline is sent again, so too many would fill the link and give nothing. Applications never need it.
+ */
+public final class LinkWindow {
+    public static final int MOST = 8;
+    private static final int FIRST = 2;
+    private static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private int allowed = FIRST;
+    private long cameAt = System.nanoTime();
+
+    public synchronized int allowed() {
+        return allowed;
+    }
+
+    /** A request of that time has ended. A failure says nothing of the link if another has succeeded meanwhile. */
+    public synchronized void ended(long askedAt, boolean came) {
+        long now = System.nanoTime();
+        if (came && now - askedAt < QUICK_NANOS) {
+            allowed = Math.min(MOST, allowed + 1);
+        } else if (now - askedAt > SLOW_NANOS && (came || cameAt - askedAt <= 0)) {
+            allowed = Math.max(1, allowed / 2);
+        }
+        cameAt = came ? now : cameAt;
+    }
+}

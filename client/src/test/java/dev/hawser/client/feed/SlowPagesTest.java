@@ -1,0 +1,84 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.LinkWindow;
+import dev.hawser.testkit.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Readers of 16 shards, over a link that the test drives. It carries four pages within a deadline, and shares itself evenly. */
+@Timeout(60)
+class SlowPagesTest {
+    private static final FeedScope ACME = FeedScope.ofTenant("acme");
+    private static final int CARRIED = 4;
+
+    private record Fetch(Request request, CompletableFuture<Reply> reply) {}
+
+    private final FakeShards shards = new FakeShards(16);
+    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final List<Fetch> onTheLink = new ArrayList<>();
+    private final Feeds feeds = new Feeds(request -> {
+        if (request instanceof Request.Feed feed && feed.limit() > 0) {
+            onTheLink.add(new Fetch(request, new CompletableFuture<>()));
+            return onTheLink.get(onTheLink.size() - 1).reply;
+        }
+        return shards.send(request);
+    }, "key", "c", tasks::add);
+
+    SlowPagesTest() {
+        shards.range.shards().forEach(shard -> shards.append("acme", shards.streamOn(shard), 1));
+    }
+
+    @Test
+    void aFollowerBeginsWithFewPages() {
+        CompletableFuture<Follower> opened = feeds.followAsync(ACME, null);
+        carry();
+        try (Follower follower = opened.join()) {
+            assertTrue(shards.pagesServed.get() > 0, String.valueOf(follower.trouble()));
+        }
+    }
+
+    @Test
+    void aPageOfManyShardsAsksForMoreThanTheLinkCarries() {
+        CompletableFuture<FeedBatch> page = feeds.pageAsync(ACME, null, 1000);
+        while (!page.isDone()) {
+            carry();
+        }
+        KnownBug.shows("the link is full", () -> assertDoesNotThrow(page::join));
+    }
+
+    @Test
+    void slowPagesAreAskedForOneAtATimeButAShardsFailureChangesNothing() {
+        long longAgo = System.nanoTime() - TimeUnit.SECONDS.toNanos(10);
+        LinkWindow ahead = new LinkWindow();
+        IntStream.range(0, 100).forEach(page -> ahead.ended(System.nanoTime(), true));
+        ahead.ended(longAgo, false);
+        assertEquals(LinkWindow.MOST, ahead.allowed());
+        IntStream.range(0, 4).forEach(page -> ahead.ended(longAgo, true));
+        assertEquals(1, ahead.allowed());
+    }
+
+    private void carry() {
+        for (Runnable task; (task = tasks.poll()) != null;) {
+            task.run();
+        }
+        List<Fetch> fetches = List.copyOf(onTheLink);
+        onTheLink.clear();
+        fetches.forEach(fetch -> fetch.reply.complete(fetches.size() > CARRIED
+                ? Reply.Failure.of(ErrorCode.UNAVAILABLE, "the link is full")
+                : shards.send(fetch.request).join()));
+    }
+}
