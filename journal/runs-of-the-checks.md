@@ -316,10 +316,11 @@ With its planted bug in place of its fix, new seeds from 20270108000 found each 
 
 ### Torture, with planned work alone
 
-Six nodes ran beside the planted bugs, so their cores were never idle. No rule of safety was broken.
+Six nodes ran beside the planted bugs, but for the last run. No rule of safety was broken.
 
 | Seed | Faults | Result |
 |---|---|---|
 | 20270301 | Nine of five kinds, and a put-back | One HTTPS append got 504 in a rotation: [a bug](bugs/rotation-cuts-forwarded-appends.md). |
 | 20270302, twice, the second time with logging added | Rotations | Two such appends each time |
-| 20270302, with the fix | Seven rotations | None in the six later ones. **It failed on progress in the first:** the Java client gave up on two appends after 10 s. Calls were that slow before the key changed, the nodes logged that they kept being paused, and four other runs had the same cores. Not run again with room. |
+| 20270302, with the fix | Seven rotations | Three such appends in the first, beside elections, and none later. **It failed on progress in the first:** the Java client gave up on two appends after 10 s. Calls were that slow before the key changed, the nodes logged that they kept being paused, and four other runs had the same cores. |
+| 20270302 at 796de971, with the cores to itself | Ten rotations, and a put-back | Passed. All 64,304 calls beside them were answered. |
