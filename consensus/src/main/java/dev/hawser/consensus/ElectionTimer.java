@@ -42,6 +42,8 @@ final class ElectionTimer {
     private int interruptions;
     /** By candidate: pre-vote requests that came just before this replica noticed the leader's end for itself. */
     private @Nullable Map<Integer, Deferred> deferred;
+    /** Only while there is no leader. */
+    private @Nullable DirectoryBar directoryBar;
 
     ElectionTimer(Replica replica, @Nullable Candidate campaign) {
         this.replica = replica;
@@ -114,6 +116,13 @@ final class ElectionTimer {
             deferred = new TreeMap<>();
         }
         deferred.put(voteRequest.ballot().candidate(), new Deferred(voteRequest, host.now()));
+    }
+
+    DirectoryBar directoryBar() {
+        if (directoryBar == null) {
+            directoryBar = new DirectoryBar(replica);
+        }
+        return directoryBar;
     }
 
     /** Gives a candidate that this replica has backed time to win, once, so that a hopeless one cannot starve it. */
@@ -194,6 +203,7 @@ final class ElectionTimer {
             hurried = false;
             failures = 0;
             interruptions = 0;
+            directoryBar = null;
         }
         if (now != led) {
             led = now;

@@ -36,7 +36,7 @@ final class Voter {
                 new Message.VoteResponse(replica.shard, ballot, vote));
         if (!ballot.preVote()) {
             // Never twice, even for the same node: it may have restarted from an old disk and forgotten that it won.
-            if (replica.hardState().votedFor() == 0 && replica.leader() == 0 && deserves(replica, voteRequest)) {
+            if (replica.hardState().votedFor() == 0 && replica.leader() == 0 && isUpToDate(voteRequest, replica.log)) {
                 replica.save(
                         replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
                 host.afterSync(() -> sign(replica, ballot, incarnation, grant));
@@ -51,7 +51,7 @@ final class Voter {
             }
         } else if (follower.electionTimer.standsByLeader() || Witnesses.withholdsVote(replica)) {
             follower.electionTimer.defer(voteRequest);
-        } else if (deserves(replica, voteRequest)) {
+        } else if (isUpToDate(voteRequest, replica.log) && follower.electionTimer.directoryBar().isMetBy(voteRequest)) {
             follower.electionTimer.backed(ballot);
             sign(replica, ballot, incarnation, grant);
         } else if (follower.isLed()) {
@@ -60,13 +60,6 @@ final class Voter {
             follower.electionTimer.hurry();
         }
         return null;
-    }
-
-    /** An unrecovered winner names the directory version that all must reach, so it must not know less than a voter. */
-    private static boolean deserves(Replica replica, Message.VoteRequest voteRequest) {
-        return isUpToDate(voteRequest, replica.log)
-                && (!voteRequest.ballot().preVote()
-                        || voteRequest.directoryVersion() >= replica.host.membership().version());
     }
 
     /**

@@ -23,6 +23,7 @@ public final class OldCopies {
     private final FailureDetector failureDetector;
     /** When each node last called that has sent no heartbeat since. */
     private final Map<Integer, Long> callers = new HashMap<>();
+    private final DirectoryChase chase;
     private boolean listening;
     private long listeningSince;
     /** When this node's directory was last level with most peers', or gaining on them. */
@@ -32,6 +33,7 @@ public final class OldCopies {
     OldCopies(Loop loop, FailureDetector failureDetector) {
         this.loop = loop;
         this.failureDetector = failureDetector;
+        chase = new DirectoryChase(loop, failureDetector);
         agreedAt = loop.now();
     }
 
@@ -52,16 +54,21 @@ public final class OldCopies {
             listening = true;
             listeningSince = loop.platform.awakeNanos();
         }
-        boolean waited = loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS;
+        boolean waited = hasWaited();
         boolean isDirectory = replica.shard() == Shards.DIRECTORY;
         if (!areFew(replica.electors()) || foundsWithOthers(replica)) {
             // When every disk has been put back, another node's may have more of the directory than its members' do.
             return !isDirectory || waited || (dissenters() == 0
                     && loop.directory.peersOf(loop.self()).keySet().stream().allMatch(failureDetector::reachable));
         }
+        forgetCallers();
         // The directory's own log can make the deltas that lead to the pin again.
-        return waited && dissenters() == 0 && callers.isEmpty()
+        return waited && chase.followsAll() && callers.isEmpty()
                 && (loop.directory.hasReachedPin() || (isDirectory && replica.log().holds(loop.directory.pinned())));
+    }
+
+    private boolean hasWaited() {
+        return listening && loop.platform.awakeNanos() - listeningSince >= LISTEN_NANOS;
     }
 
     /** Of three, at least one disk is its node's own, and that shows any term that there has been. */
@@ -75,6 +82,9 @@ public final class OldCopies {
      * lead to. It may have been out of their reach while it listened. One peer cannot outvote three members. Call it at each tick.
      */
     public boolean isOutvoted(List<HostedShard> shards) {
+        if (hasWaited()) {
+            chase.review();
+        }
         int dissenters = dissenters();
         if (agreedVersion != loop.directory.version() || dissenters == 0
                 || 2 * dissenters < failureDetector.peers(_ -> true).size()) {
@@ -86,9 +96,13 @@ public final class OldCopies {
                         .anyMatch(electors -> areFew(electors) && 2 * dissenters >= electors.voters().size());
     }
 
-    private int dissenters() {
+    private void forgetCallers() {
         callers.entrySet().removeIf(each -> loop.now() - each.getValue() > REMEMBER_CALLER_NANOS
                 || failureDetector.reachable(each.getKey()));
+    }
+
+    private int dissenters() {
+        forgetCallers();
         return (int) callers.keySet().stream().filter(node -> !loop.directory.topology().hasNode(node)).count()
                 + failureDetector.peers(heartbeat -> !failureDetector.holdsDirectoryOf(heartbeat)).size();
     }

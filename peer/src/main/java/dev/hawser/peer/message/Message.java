@@ -105,7 +105,7 @@ public sealed interface Message {
      * @param tip with {@code headTerm}, the evidence for the ballot's last position; null for an empty log
      * @param basis for a vote, its pre-votes; otherwise the proof of the term before, unless that is
      *     {@code headTerm}
-     * @param directoryVersion the candidate's, if it is not recovered; voters that know more refuse it
+     * @param directoryVersion the candidate's, if it is not recovered; voters refuse one that is too old
      */
     record VoteRequest(int shard, Ballot ballot, @Nullable SignedHead tip, @Nullable ElectionCertificate headTerm,
             @Nullable ElectionCertificate basis, long directoryVersion) implements ForShard {}

@@ -1,5 +1,7 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
@@ -8,13 +10,17 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.engine.Engine;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class BusyDirectoryTest {
@@ -22,19 +28,110 @@ class BusyDirectoryTest {
     void itsStateIsCertifiedWhileManyOrdersWait() {
         Stage.play(1, Shape.plain(5, 5, 1), s -> {
             s.settle();
-            Engine leader = s.network.running().stream().map(Boot::engine)
-                    .filter(engine -> engine.replica(Shards.DIRECTORY).takesProposals()).findFirst().orElseThrow();
             for (int i = 1; i <= 200; i++) {
-                Id128 id = new Id128(7, i);
-                var _ = leader.submit(s.operator
-                        .sign(new SignedCommand(id, "", 0, List.of(new Change.CreateTenant("new" + i, id, 1, 0)))));
+                createTenant(s, i);
             }
-            Directory directory = leader.directory();
+            Directory directory = directoryLeader(s).directory();
             s.until("most are applied", () -> directory.tenantCount() >= 150);
             HeadCertificate certificate = RoutesProof
                     .decode(((Reply.RoutesProof) directory.prover().routes(Request.ProveRoutes.NOTHING)).proof())
                     .certificate();
             assertTrue(certificate.head().tenants() >= 100, certificate.head().toString());
         });
+    }
+
+    @Test
+    void aFarShardElectsALeaderAfterARestartWhileSignupsGoOn() {
+        Stage.play(1, Shape.plain(10, 5, 1), s -> restartsBesideSignups(s, 30 * MILLI));
+    }
+
+    @Test
+    void fewVotersEndTheirListeningThoughSomePeerIsAlwaysAhead() {
+        Stage.play(1, Shape.plain(10, 3, 1), s -> restartsBesideSignups(s, 200 * MILLI));
+    }
+
+    @Test
+    void aCandidateThatLacksARevocationGetsNoPreVoteHoweverOftenItAsks() {
+        Stage.play(s -> {
+            SimulatedDisk beforeRevoking = s.a.disk.copy();
+            s.operator.revokeCredential(s.key);
+            s.settle();
+            s.dam((_, to, message) -> message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard of && of.shard() == Shards.DIRECTORY));
+            s.dam((from, _, message) -> message instanceof Message.VoteRequest && !from.machine.equals(s.a));
+            s.nodes.forEach(Machine::kill);
+            s.a.restore(beforeRevoking);
+            s.nodes.forEach(Machine::start);
+            s.never(10 * SECOND, "A leads", () -> s.anyLeads(s.a));
+        });
+    }
+
+    @Test
+    void aVoterAsksForWhatItHasLearnedSinceOnceAMemberHasRestarted() {
+        Stage.play(1, Shape.plain(10, 5, 1), s -> {
+            List<Machine> far = moveOffTheDirectory(s);
+            Machine behind = far.getFirst();
+            Machine restarted = far.getLast();
+            s.dam((_, to, message) -> message instanceof Message.Deltas && to == behind.node);
+            s.dam((from, _, message) -> message instanceof Message.VoteRequest && !from.machine.equals(behind));
+            Stage.Dam preVotes = s.dam(Message.VoteResponse.class, behind);
+            far.forEach(Machine::kill);
+            far.forEach(Machine::start);
+            s.until("all have backed it",
+                    () -> preVotes.held.stream().map(Stage.Dam.Held::from).distinct().count() == 4);
+            s.operator.revokeCredential(s.key);
+            s.until("the key is revoked", () -> restarted.boot().engine().directory().authenticate(s.key) == null);
+            s.run(SECOND);
+            restarted.kill();
+            restarted.start();
+            s.run(SECOND);
+            preVotes.held.clear();
+            s.never(10 * SECOND, "it is backed again", () -> !preVotes.held.isEmpty());
+        });
+    }
+
+    private static void restartsBesideSignups(Stage s, long lag) {
+        List<Machine> far = moveOffTheDirectory(s);
+        far.forEach(node -> s.network.lag(node, lag));
+        AtomicBoolean goOn = new AtomicBoolean(true);
+        signUp(s, goOn, 1);
+        for (int restart = 0; restart < 2; restart++) {
+            far.forEach(Machine::kill);
+            far.forEach(Machine::start);
+            s.within(8 * SECOND, "the shard takes appends",
+                    () -> far.stream().anyMatch(node -> s.replica(node).takesProposals()));
+            s.commit(far, s.newAppend());
+        }
+        goOn.set(false);
+        far.forEach(node -> s.network.lag(node, 0));
+    }
+
+    private static List<Machine> moveOffTheDirectory(Stage s) {
+        List<Integer> directory = s.world.history.directory().topology().placement(Shards.DIRECTORY).current();
+        List<Machine> far = s.nodes.stream().filter(node -> !directory.contains(node.node))
+                .limit(s.world.shape.replicas()).toList();
+        s.moveAndWait(far.toArray(Machine[]::new));
+        s.settle();
+        return far;
+    }
+
+    /** Forty-five a second. */
+    private static void signUp(Stage s, AtomicBoolean goOn, int number) {
+        if (goOn.get()) {
+            createTenant(s, number);
+            s.world.scheduler.after(SECOND / 45, () -> signUp(s, goOn, number + 1));
+        }
+    }
+
+    private static void createTenant(Stage s, int number) {
+        Id128 id = new Id128(7, number);
+        var _ = directoryLeader(s).submit(s.operator
+                .sign(new SignedCommand(id, "", 0, List.of(new Change.CreateTenant("new" + number, id, 1, 0)))));
+    }
+
+    private static Engine directoryLeader(Stage s) {
+        return s.network.running().stream().map(Boot::engine).filter(
+                engine -> engine.replica(Shards.DIRECTORY) != null && engine.replica(Shards.DIRECTORY).takesProposals())
+                .findFirst().orElseThrow();
     }
 }
