@@ -16,10 +16,4 @@
 The tester then retired three running nodes in turn. Two drains waited and timed out, and each removal exited with 0, the last with the only copy. Without `--force` the command now refuses a node that answers,
 and whose drain of an archived shard has not ended (`ArchiveProceduresTest.aRunningNodeIsNotRemovedBeforeItsDrainEnds`). A node that was never drained is removed at once as before, since it may be in a thief's hands.
 
-## Open: members that are emptied or removed in turn
-
-An emptied or long absent member starts from the newest base, and nobody reads back what that passes over. If the store has damaged a volume that no node has trimmed, and every member loses
-its disk or is removed without a drain within the days that nodes keep it, its events are gone. `archive verify` before each such step shows the damage in time. `membersThatAreEmptiedInTurnLoseADamagedVolume` shows it, and is expected to fail.
-
-Two fixes were weighed, and neither was built. If the offer waited for a look, a shard would lack a member for hours after each lost disk, and for as long as the store is down. If the member started from the
-leader's oldest volume, it would copy days of log before it counted, while the leader trims behind it.
+Members that were [emptied or removed in turn](emptied-in-turn.md), and [a drain that was undone](drain-undone-and-redone.md), lost the same.

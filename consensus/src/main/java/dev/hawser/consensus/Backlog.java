@@ -16,6 +16,9 @@ public interface Backlog {
     /** Whether the member counts in no quorum yet. */
     boolean isLearner();
 
+    /** Whether nothing commits without the member, which has kept its data, and could count once it has caught up. */
+    boolean wouldRestoreMajority();
+
     /** The first entry to send. */
     long from();
 

@@ -200,6 +200,12 @@ final class Progress implements Backlog {
         return !log.configuration().isVoter(node);
     }
 
+    @Override
+    public boolean wouldRestoreMajority() {
+        RecoveryStatus least = owner.passOver.isNeeded() ? RecoveryStatus.UNVERIFIED : RecoveryStatus.VOUCHED;
+        return incarnation != null && incarnation.recoveryStatus().compareTo(least) >= 0 && isNeededToCommit();
+    }
+
     /** Whether the members that are ahead of this one make no majority. */
     private boolean isNeededToCommit() {
         Peers peers = host.peers();

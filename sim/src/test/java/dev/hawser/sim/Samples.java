@@ -94,7 +94,7 @@ public final class Samples {
             values.add(new Frame(world.cluster(), List.of(new Message.CertifyRequest(shard, statement),
                     new Message.CertifySeal(shard, statement, batch.seal()), new Message.BaseOffer(shard, certificate),
                     new Message.BaseRequest(shard, hash, 1), new Message.BasePart(shard, new byte[]{3}),
-                    new Message.LeaveRequest(shard, 1), new Message.MayLeave(shard, 1),
+                    new Message.KeptRequest(shard, 1), new Message.Kept(shard, 0, 1, 1, true),
                     new Message.LinkedBaseOffer(shard, new SealedBatch(List.of(holding), batch.seal()),
                             new Checkpoint(new CheckpointBody(shard, holding.position(), 0), List.of(batch.seal()))))));
         }

@@ -78,15 +78,19 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
     public byte[] inOrder(PageRef page, int windowBytes) {
         Window window = window(page, windowBytes);
         int from = page.offset() - window.offset;
-        if (!(cache.get(window) instanceof byte[] held && from + page.length() <= held.length)) {
-            // The last page that begins in a window ends after it.
-            byte[] fetched = source.read(page.object(), window.offset,
-                    Math.max(windowBytes + LEAST_WINDOW_BYTES, from + page.length()));
-            byte[] bytes = cut(page, window, fetched);
-            cache.put(window, fetched, fetched.length);
-            return bytes;
+        if (cache.get(window) instanceof byte[] held && from + page.length() <= held.length) {
+            try {
+                return cut(page, window, held);
+            } catch (StoreException _) {
+                // The window was fetched for another page, and the object may have been mended since.
+            }
         }
-        return cut(page, window, held);
+        // The last page that begins in a window ends after it.
+        byte[] fetched = source.read(page.object(), window.offset,
+                Math.max(windowBytes + LEAST_WINDOW_BYTES, from + page.length()));
+        byte[] bytes = cut(page, window, fetched);
+        cache.put(window, fetched, fetched.length);
+        return bytes;
     }
 
     private byte[] cut(PageRef page, Window window, byte[] bytes) {

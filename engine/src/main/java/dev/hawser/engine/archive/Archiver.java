@@ -116,8 +116,8 @@ public final class Archiver {
             case Message.LinkedBaseOffer offer -> trimming.onOffer(shard, from, offer);
             case Message.BaseRequest request -> trimming.offers.onRequest(shard, from, request);
             case Message.BasePart part -> trimming.trimmer.peers.onPart(shard, from, part.bytes());
-            case Message.LeaveRequest request -> trimming.leavers.onRequest(shard, from, request.generation());
-            case Message.MayLeave answer -> trimming.leavers.onAnswer(shard, from, answer.generation());
+            case Message.KeptRequest request -> trimming.keepers.onRequest(shard, from, request.readThrough());
+            case Message.Kept answer -> trimming.keepers.onAnswer(from, answer);
         }
         return null;
     }

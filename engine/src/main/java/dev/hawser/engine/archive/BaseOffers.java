@@ -33,15 +33,17 @@ final class BaseOffers {
     private final Loop loop;
     private final Proofs proofs;
     private final WholeLooks looks;
+    private final Keepers keepers;
     private final ArchiveCopies copy;
     private final Map<Asker, Long> askedAt = new HashMap<>();
     private final Set<Asker> serving = new HashSet<>();
 
-    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks) {
+    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks, Keepers keepers) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
         this.looks = looks;
+        this.keepers = keepers;
         copy = new ArchiveCopies(set);
     }
 
@@ -50,7 +52,10 @@ final class BaseOffers {
         int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
-        if (shard == null || stored == null) {
+        // A learner is asked about before its move ends. What a needed member lacks was committed by a majority without it.
+        if (shard == null || stored == null
+                || !(backlog.isLearner() || backlog.wouldRestoreMajority()
+                        || keepers.mayDoWithout(shard, backlog.node()))) {
             return;
         }
         ArchiveCertificate newest = shard.replica.log().archived();
@@ -78,7 +83,8 @@ final class BaseOffers {
     void offerNewest(HostedShard shard, int node) {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (node != loop.self() && newest != null
-                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.hasPassed(shard)) {
+                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.hasPassed(shard)
+                && keepers.mayDoWithout(shard, node)) {
             set.host.send(node, new Message.BaseOffer(shard.id, newest));
         }
     }

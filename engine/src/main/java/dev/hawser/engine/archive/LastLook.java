@@ -83,9 +83,9 @@ final class LastLook {
         return new LastLook(store, objects, newest, through, seen, true);
     }
 
-    /** Of all that the base covers and this replica has not trimmed. */
-    static LastLook ofAllKept(Store store, ShardObjects objects, Certified newest, Seen seen) {
-        return new LastLook(store, objects, newest, newest.certificate().through(), seen, false);
+    /** Of all through that entry that this replica has not trimmed. */
+    static LastLook ofKept(Store store, ShardObjects objects, Certified newest, long through, Seen seen) {
+        return new LastLook(store, objects, newest, through, seen, false);
     }
 
     Base base() {

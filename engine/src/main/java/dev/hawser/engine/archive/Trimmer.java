@@ -48,6 +48,8 @@ final class Trimmer {
     private final Map<Integer, Long> retryAt = new HashMap<>();
     /** A full member takes no entries, so it hears of newer certificates only from its leader's offers. */
     private final Map<Integer, ArchiveCertificate> offered = new HashMap<>();
+    /** By shard, where this process found the log to begin, or has since started it. It has read back what it trimmed after that. */
+    private final Map<Integer, Long> beganAfter = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
@@ -65,7 +67,15 @@ final class Trimmer {
         peers = new PeerBases(set);
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
-                .forEach(set.histories.damagedHeads::add);
+                .forEach(shard -> {
+                    set.histories.damagedHeads.add(shard);
+                    beganAfter.put(shard, loop.store.trims().trimmed(shard));
+                });
+    }
+
+    /** The last entry that a replica may neither keep nor have read back, or 0. */
+    long passedOver(int shard) {
+        return Math.min(beganAfter.getOrDefault(shard, 0L), loop.store.trims().trimmed(shard));
     }
 
     /** The newest certificate that is known to be committed, and whose entries this replica has. */
@@ -132,6 +142,7 @@ final class Trimmer {
             Hash digest = certificate.statement().base();
             Consumer<Base> start = base -> {
                 if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
+                    beganAfter.put(shard.id, end.index());
                     LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
                 }
             };

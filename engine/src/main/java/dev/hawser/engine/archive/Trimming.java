@@ -37,7 +37,8 @@ final class Trimming {
     final Trimmer trimmer;
     private final WholeLooks looks;
     final BaseOffers offers;
-    final Leavers leavers;
+    final Keepers keepers;
+    private final Leavers leavers;
     private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
@@ -52,8 +53,9 @@ final class Trimming {
         loop = set.loop;
         trimmer = new Trimmer(set, publisher, rewriter, lanes);
         looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
-        offers = new BaseOffers(set, proofs, looks);
-        leavers = new Leavers(set, looks);
+        keepers = new Keepers(set, trimmer, looks);
+        offers = new BaseOffers(set, proofs, looks, keepers);
+        leavers = new Leavers(set, looks, keepers);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, leavers::mayGo);
         set.repairs.tell(this::onDamage);
@@ -97,6 +99,7 @@ final class Trimming {
 
     void eachSecond() {
         looks.eachSecond();
+        keepers.eachSecond();
         leavers.eachSecond();
         offers.eachSecond();
         reserve.eachSecond();

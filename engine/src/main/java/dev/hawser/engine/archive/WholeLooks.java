@@ -8,13 +8,15 @@ import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves, or disks that fill in turn, could take every copy of entries that nobody has trimmed, and so nobody has read back. This takes
- * a {@link LastLook} at all that a replica keeps: before it leaves, or before it offers a full member a base. On the loop.
+ * Moves, or disks that fill or are lost in turn, could take every copy of entries that nobody has trimmed, and so nobody has read back.
+ * This takes a {@link LastLook} at what a replica keeps: for the {@link Keepers}, or before it offers a full member a base. On the loop.
  */
 final class WholeLooks {
     /** The volumes that are certified this soon after a look have just been read by their signers. */
@@ -28,6 +30,9 @@ final class WholeLooks {
         final LastLook.Seen seen = new LastLook.Seen();
         boolean running;
         boolean sound;
+        /** How far a look has passed, and whether the last covered all that was certified. */
+        long through;
+        boolean whole;
         long endedAt;
         long askedAt;
     }
@@ -47,10 +52,29 @@ final class WholeLooks {
 
     /** Whether all that is certified has lately been read back. It starts a look if not, so ask again. */
     boolean hasPassed(HostedShard shard) {
-        ArchiveCertificate newest = shard.replica.log().archived();
-        if (newest == null || newest.through() <= loop.store.trims().trimmed(shard.id)) {
+        long certified = Trimming.certified(shard);
+        if (certified <= loop.store.trims().trimmed(shard.id)) {
             return true;
         }
+        Progress progress = ask(shard, certified, last -> !last.whole);
+        return isGood(progress) && progress.whole;
+    }
+
+    /** How far the replica has trimmed, or lately read back what it keeps. It starts a look if that is short of {@code wanted}. */
+    long readThrough(HostedShard shard, long wanted) {
+        long trimmed = loop.store.trims().trimmed(shard.id);
+        long through = Math.min(wanted, Trimming.certified(shard));
+        Progress progress = through > trimmed
+                ? ask(shard, through, last -> last.through < through)
+                : byShard.get(shard.id);
+        return progress != null && isGood(progress) ? Math.max(trimmed, progress.through) : trimmed;
+    }
+
+    private boolean isGood(Progress progress) {
+        return progress.sound && loop.now() - progress.endedAt < GOOD_NANOS;
+    }
+
+    private Progress ask(HostedShard shard, long through, Predicate<Progress> fallsShort) {
         Progress progress = byShard.computeIfAbsent(shard.id, _ -> {
             Progress none = new Progress();
             none.endedAt = loop.now() - RETRY_NANOS;
@@ -58,31 +82,37 @@ final class WholeLooks {
         });
         progress.askedAt = loop.now();
         long age = loop.now() - progress.endedAt;
-        if (!progress.running && age >= (progress.sound ? GOOD_NANOS / 2 : RETRY_NANOS)) {
-            start(shard, newest, progress);
+        if (!progress.running
+                && (progress.sound ? fallsShort.test(progress) || age >= GOOD_NANOS / 2 : age >= RETRY_NANOS)) {
+            start(shard, through, progress);
         }
-        return progress.sound && age < GOOD_NANOS;
+        return progress;
     }
 
-    private void start(HostedShard shard, ArchiveCertificate newest, Progress progress) {
+    private void start(HostedShard shard, long through, Progress progress) {
         progress.running = true;
-        Look look = new Look(new Certified(newest, shard.committed()), progress.seen);
+        ArchiveCertificate newest = Objects.requireNonNull(shard.replica.log().archived());
+        Look look = new Look(new Certified(newest, shard.committed()), through, progress.seen);
         lane.<Boolean>run(shard.id, Urgency.REDUNDANCY,
                 rewriter.<Boolean>watching(shard.id, look, progress.seen::place),
                 () -> !shard.isDropped() && progress.equals(byShard.get(shard.id)), done -> {
                     progress.running = false;
                     progress.sound = done != null;
+                    progress.whole = progress.sound && through == newest.through();
+                    progress.through = progress.sound ? Math.max(progress.through, through) : progress.through;
                     progress.endedAt = loop.now();
                 });
     }
 
     private final class Look implements Supplier<@Nullable Boolean> {
         private final Certified newest;
+        private final long through;
         private final LastLook.Seen seen;
         private @Nullable LastLook look;
 
-        Look(Certified newest, LastLook.Seen seen) {
+        Look(Certified newest, long through, LastLook.Seen seen) {
             this.newest = newest;
+            this.through = through;
             this.seen = seen;
         }
 
@@ -90,7 +120,7 @@ final class WholeLooks {
         public @Nullable Boolean get() {
             if (look == null) {
                 ShardObjects objects = set.histories.objects(newest.certificate().statement().shard());
-                look = LastLook.ofAllKept(loop.store, objects, newest, seen);
+                look = LastLook.ofKept(loop.store, objects, newest, through, seen);
             }
             return look.step() ? true : null;
         }

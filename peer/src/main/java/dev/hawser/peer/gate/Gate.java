@@ -201,7 +201,7 @@ public final class Gate {
             // A part counts only if it has the hash that a certificate leads to.
             case Message.BaseRequest _,Message.BasePart _ -> null;
             // Each is a member's word on its own copy.
-            case Message.LeaveRequest _,Message.MayLeave _ -> null;
+            case Message.KeptRequest _,Message.Kept _ -> null;
         };
     }
 

@@ -16,9 +16,9 @@ import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Credit;
 import dev.hawser.peer.message.Message.Deltas;
 import dev.hawser.peer.message.Message.Entries;
-import dev.hawser.peer.message.Message.LeaveRequest;
+import dev.hawser.peer.message.Message.Kept;
+import dev.hawser.peer.message.Message.KeptRequest;
 import dev.hawser.peer.message.Message.LinkedBaseOffer;
-import dev.hawser.peer.message.Message.MayLeave;
 import dev.hawser.peer.message.Message.PassOver;
 import dev.hawser.peer.message.Message.Probe;
 import dev.hawser.peer.message.Message.Pull;
@@ -148,8 +148,9 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.control().write(start(51, m, out));
                 m.checkpoint().write(out);
             }
-            case LeaveRequest m -> start(52, m, out).number(m.generation());
-            case MayLeave m -> start(53, m, out).number(m.generation());
+            case KeptRequest m -> start(52, m, out).number(m.readThrough());
+            case Kept m ->
+                start(53, m, out).number(m.passedOver()).number(m.readThrough()).number(m.certified()).bool(m.counts());
             case BaseRequest m -> m.base().write(start(54, m, out)).number(m.part());
             case BasePart m -> start(55, m, out).bytes(m.bytes());
             case RollCall m -> m.id().write(out.u8(56)).bytes(m.question());
@@ -202,8 +203,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 49 -> new CertifySeal(Shards.read(in), ArchiveStatement.read(in), Seal.read(in));
             case 50 -> new BaseOffer(Shards.read(in), ArchiveCertificate.read(in));
             case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
-            case 52 -> new LeaveRequest(Shards.read(in), in.smallNumber());
-            case 53 -> new MayLeave(Shards.read(in), in.smallNumber());
+            case 52 -> new KeptRequest(Shards.read(in), in.number());
+            case 53 -> new Kept(Shards.read(in), in.number(), in.number(), in.number(), in.bool());
             case 54 -> new BaseRequest(Shards.read(in), Hash.read(in), in.smallNumber());
             case 55 -> new BasePart(Shards.read(in), in.bytes());
             case 56 -> new RollCall(Id128.read(in), in.bytes());

@@ -174,14 +174,17 @@ public sealed interface Message {
     /** Answers a {@link BaseRequest}. */
     record BasePart(int shard, byte[] bytes) implements ForArchive {}
 
-    /**
-     * The leader asks whether a move to this generation may give up the receiver's archived entries; or, if the receiver is one of
-     * the next members, whether it has them all. From level 3.
-     */
-    record LeaveRequest(int shard, int generation) implements ForArchive {}
+    /** The leader asks which archived entries the receiver keeps, and has it read back those through this one. From level 3. */
+    record KeptRequest(int shard, long readThrough) implements ForArchive {}
 
-    /** Answers a {@link LeaveRequest}, once it may. */
-    record MayLeave(int shard, int generation) implements ForArchive {}
+    /**
+     * Answers a {@link KeptRequest}, at once.
+     *
+     * @param passedOver the sender has read back the entries after this, through {@code readThrough}, and keeps the rest
+     * @param certified the end of the newest certificate in its log
+     * @param counts whether it is recovered, or vouched for
+     */
+    record Kept(int shard, long passedOver, long readThrough, long certified, boolean counts) implements ForArchive {}
 
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}. From level 2.

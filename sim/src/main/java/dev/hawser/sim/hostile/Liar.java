@@ -154,8 +154,8 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.BaseOffer(shard, new ArchiveCertificate(statement, List.of(seal))));
         sent(boot, to, new Message.BaseRequest(shard, statement.base(), 1));
         sent(boot, to, new Message.BasePart(shard, new byte[]{3}));
-        sent(boot, to, new Message.LeaveRequest(shard, 1));
-        sent(boot, to, new Message.MayLeave(shard, 1));
+        sent(boot, to, new Message.KeptRequest(shard, 1));
+        sent(boot, to, new Message.Kept(shard, 0, 1, 1, true));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
                 new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
     }

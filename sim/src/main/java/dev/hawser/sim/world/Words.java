@@ -80,8 +80,8 @@ public final class Words {
             case Message.LinkedBaseOffer m -> "in entry " + m.control().firstIndex();
             case Message.BaseRequest m -> "part " + m.part();
             case Message.BasePart m -> m.bytes().length + " bytes";
-            case Message.LeaveRequest m -> "generation " + m.generation();
-            case Message.MayLeave m -> "generation " + m.generation();
+            case Message.KeptRequest m -> "through " + m.readThrough();
+            case Message.Kept m -> "after " + m.passedOver() + ", read through " + m.readThrough();
             case Message.PassOver m -> "term " + m.term();
             case Message.StandAside m -> "term " + m.term() + " " + of(m.incarnation());
             case Message.CosignRequest m -> of(m.body());

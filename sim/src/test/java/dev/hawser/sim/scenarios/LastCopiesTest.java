@@ -12,6 +12,7 @@ import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
@@ -19,7 +20,6 @@ import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.directory.records.Change;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -198,23 +198,168 @@ class LastCopiesTest {
         });
     }
 
-    /** Each starts from the newest base, and nobody reads back what that passes over. */
-    @Test
-    void membersThatAreEmptiedInTurnLoseADamagedVolume() {
+    /** The first leaves a majority of the copies, and the second would not. Only the third keeps the volume then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersThatAreEmptiedInTurnKeepADamagedVolume(boolean restarts) {
         playWithDamageAfterATrim((s, damaged) -> {
-            long end = s.replica(s.a).log().archived().through();
-            assertTrue(members(s).stream().allMatch(member -> trimmed(member) < end));
-            s.endChecks();
-            for (Machine member : members(s)) {
-                member.wipe();
-                member.start();
-                s.until("it counts", () -> members(s).stream().allMatch(each -> s.replica(each).answers()));
-                s.run(5 * SECOND);
+            emptyAndWait(s, s.a);
+            if (restarts) {
+                restart(s, members(s));
             }
-            KnownBug.shows("no copy is left",
-                    () -> assertTrue(members(s).stream().anyMatch(member -> trimmed(member) < end), "no copy is left"));
-            objects(s).get(damaged)[objects(s).get(damaged).length / 2] ^= 1;
+            s.b.wipe();
+            s.b.start();
+            countsOnlyOnceMended(s, damaged, s.b);
+            emptyAndWait(s, s.c);
         });
+    }
+
+    /** A leads, has never had the volume, and for a moment hears only from B. */
+    @Test
+    void norDoesAPauseOfTheLastKeeperLetTheSecondCount() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            emptyAndWait(s, s.a);
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            s.b.wipe();
+            s.c.boot().pause(true);
+            s.b.start();
+            s.never(20 * SECOND, "it starts from a base", () -> trimmed(s.b) > 0);
+            s.c.boot().pause(false);
+            countsOnlyOnceMended(s, damaged, s.b);
+        });
+    }
+
+    @Test
+    void norDoesAMemberThatIsEmptiedAfterAMove() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.moveAndWait(s.d, s.a, s.b);
+            s.endChecks();
+            s.b.wipe();
+            s.b.start();
+            countsOnlyOnceMended(s, damaged, s.b);
+        });
+    }
+
+    @Test
+    void theSecondMemberToLackTheLogWaitsOutAnOutage() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            s.moveAndWait(s.d, s.a, s.b);
+            s.world.archive.set(Fault.DOWN, 1);
+            s.b.wipe();
+            s.b.start();
+            s.never(20 * SECOND, "it counts", () -> counts(s, s.b));
+            s.world.archive.heal();
+            s.within(30 * SECOND, "it counts", () -> counts(s, s.b));
+        });
+    }
+
+    /** The generation without B never takes over, so B is no newer a member than it was. */
+    @Test
+    void norDoesAMoveThatIsUndoneAndOrderedAgain() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.moveAndWait(s.d, s.a, s.b);
+            s.operator.move(0, Stage.ids(s.d, s.a, s.e));
+            s.never(5 * SECOND, "the move ends", () -> !votes(s, s.b));
+            s.operator.move(0, Stage.ids(s.d, s.a, s.b));
+            s.until("it is undone", () -> s.world.history.directory().settledGeneration(0) == 3);
+            movesOnlyOnceMended(s, damaged, s.d, s.a, s.e);
+        });
+    }
+
+    /** A and B have been members all along. */
+    @Test
+    void norDoesAMoveAfterAMemberWasEmptied() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            emptyAndWait(s, s.a);
+            movesOnlyOnceMended(s, damaged, s.a, s.b, s.d);
+        });
+    }
+
+    @Test
+    void norDoMembersThatAreRemovedInTurn() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.operator.order(Change.RemoveNode.byForce(s.a.node));
+            s.until("A is replaced", () -> !votes(s, s.a));
+            s.operator.order(Change.RemoveNode.byForce(s.b.node));
+            s.never(20 * SECOND, "B is replaced", () -> !votes(s, s.b));
+            assertTrue(waitsFor(s, s.c));
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "B is replaced", () -> !votes(s, s.b));
+            assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
+    /** The leader's own look does not reach back to the volume. */
+    @Test
+    void norDoesAFullMemberUnderANewLeader() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            long start = trimmed(s.d);
+            s.b.disk.setCapacity(s.b.disk.usedBytes());
+            while (!isFull(s.b)) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            archive(s, new Archivist(s.world, s.operator), 5);
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(s.b) >= start);
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(s.b) >= start);
+            s.b.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    /** A member that is only behind leaves as many copies as there were, and its shard does not wait for the store. */
+    @Test
+    void aMemberThatTheMajorityNeedsWaitsForNoLook() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            long last = s.committed(s.c);
+            s.c.boot().pause(true);
+            while (trimmed(s.a) <= last + 20) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+                s.run(SECOND / 2);
+            }
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            s.b.kill();
+            s.c.boot().pause(false);
+            s.until("it has a base", () -> trimmed(s.c) > last);
+            commit(s, s.newAppend());
+            s.b.start();
+        });
+    }
+
+    /** The checks would not let a voter start without what the archive lacks, though a majority keep it. */
+    private static void emptyAndWait(Stage s, Machine member) {
+        s.endChecks();
+        member.wipe();
+        member.start();
+        s.until("it counts", () -> counts(s, member));
+    }
+
+    private static void countsOnlyOnceMended(Stage s, String damaged, Machine emptied) {
+        s.never(20 * SECOND, "it counts", () -> counts(s, emptied));
+        commit(s, s.newAppend());
+        assertTrue(members(s).stream().anyMatch(member -> waitsFor(s, member)));
+        objects(s).remove(damaged);
+        s.within(30 * SECOND, "it counts", () -> counts(s, emptied));
+        assertTrue(objects(s).containsKey(damaged));
+        s.run(2 * SECOND);
+        assertFalse(members(s).stream().anyMatch(member -> waitsFor(s, member)));
+    }
+
+    private static boolean counts(Stage s, Machine member) {
+        return trimmed(member) > 0 && s.replica(member).answers();
+    }
+
+    private static boolean votes(Stage s, Machine machine) {
+        return s.world.history.configuration(0).voters().contains(machine.node);
+    }
+
+    private static boolean waitsFor(Stage s, Machine keeper) {
+        return s.leader(members(s)).boot().alarms().stream()
+                .anyMatch(alarm -> alarm.contains("waits for node " + keeper.node + " to read back"));
     }
 
     private static String damageNextVolume(Stage s, Archivist archivist) {

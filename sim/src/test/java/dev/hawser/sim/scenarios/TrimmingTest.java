@@ -385,7 +385,7 @@ class TrimmingTest {
         });
     }
 
-    /** D lacks the entry with the certificate of the others' last trim, and so can seal no checkpoint on it. */
+    /** D lacks the entry with the certificate of the others' last trim, and so can seal no checkpoint on it. A has just read back what only it keeps. */
     @Test
     void soDoesAnEmptiedReplicaAfterAMove() {
         play(s -> {
@@ -396,14 +396,14 @@ class TrimmingTest {
             archive(s, archivist, 1);
             archive(s, archivist, 1);
             long kept = trimmed(s.a);
-            s.moveAndWait(s.a, s.b, s.d);
+            s.moveAndWait(s.a, s.e, s.d);
             archivist.flushAll();
             s.run(3 * SECOND);
 
             s.world.archive.set(Fault.DOWN, 1);
-            s.b.wipe();
-            s.b.start();
-            s.within(30 * SECOND, "it has its shard again", () -> s.replica(s.b).answers());
+            s.e.wipe();
+            s.e.start();
+            s.within(30 * SECOND, "it has its shard again", () -> trimmed(s.e) > 0 && s.replica(s.e).answers());
             assertEquals(kept, trimmed(s.a));
         });
     }
