@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.archive.Base;
@@ -126,6 +127,15 @@ class TrimTest {
 
     private static long indexBytes(SteppedStore s) {
         return s.files("index-").stream().mapToLong(s.disk::usedBytes).sum();
+    }
+
+    @Test
+    void aBaseThatTrimsNoMoreMustBeNewer() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        IntStream.range(0, 9).forEach(_ -> append(s, 0));
+        s.store.rebase(base(0, 6, 3));
+        s.store.rebase(base(0, 8, 3));
+        assertThrows(IllegalStateException.class, () -> s.store.rebase(base(0, 7, 3)));
     }
 
     @ParameterizedTest
@@ -299,9 +309,9 @@ class TrimTest {
     }
 
     private void renewBase(SteppedStore s, int shard) {
-        int trimmed = (int) s.store.trims().trimmed(shard);
-        if (trimmed > 0) {
-            s.store.rebase(base(shard, logs.get(shard).size(), trimmed));
+        StoredBase last = s.store.trims().base(shard);
+        if (last != null && last.base().end().index() < logs.get(shard).size()) {
+            s.store.rebase(base(shard, logs.get(shard).size(), (int) last.trimmed().index()));
         }
     }
 

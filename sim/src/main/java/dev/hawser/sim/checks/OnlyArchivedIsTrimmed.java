@@ -27,7 +27,7 @@ final class OnlyArchivedIsTrimmed extends Check {
     /** By base, how far it has been read back. */
     private final Map<Hash, Long> found = new HashMap<>();
 
-    private record Lacking(ArchivedLog archived, History.Fact fact) {}
+    private record Lacking(int node, ArchivedLog archived, History.Fact fact) {}
 
     private final List<Lacking> lacking = new ArrayList<>();
 
@@ -51,13 +51,13 @@ final class OnlyArchivedIsTrimmed extends Check {
             History.Fact fact = log.get((int) index - 1);
             if (!holds(archived, fact)) {
                 Configuration members = history.configuration(base.shard());
-                // A newer base that trims nothing more gives up no copy of what a learner was let start without.
+                // A newer base that trims nothing more gives up no copy of what this node, as a learner, was let start without.
                 boolean asBefore = stored.trimmed().index() == boot.store().trims().trimmed(base.shard())
-                        && lacking.stream().anyMatch(each -> each.fact.equals(fact));
+                        && lacking.stream().anyMatch(each -> each.node == boot.node() && each.fact.equals(fact));
                 require(asBefore
                         || (!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact)),
                         () -> boot + " trims " + fact + ", which the archive lacks");
-                lacking.add(new Lacking(archived, fact));
+                lacking.add(new Lacking(boot.node(), archived, fact));
             } else if (found.getOrDefault(base.digest(), 0L) == index - 1) {
                 found.put(base.digest(), index);
             }

@@ -185,8 +185,12 @@ public final class RecordWriter {
 
     public void rebase(StoredBase stored) {
         StoredReplica replica = catalog.findOrCreate(stored.base().shard());
-        Invariant.check(stored.trimmed().index() >= replica.trimmedIndex()
-                && stored.trimmed().index() <= stored.certificate().through(),
+        StoredBase last = replica.base();
+        Invariant.check(stored.trimmed().index() > replica.trimmedIndex()
+                || (last != null && stored.trimmed().equals(last.trimmed())
+                        && stored.base().end().index() > last.base().end().index()),
+                "a base trims more, or is newer");
+        Invariant.check(stored.trimmed().index() <= stored.certificate().through(),
                 "a certificate covers all that is trimmed");
         // A replay that has not committed the base's end starts the log afresh.
         logCommit(replica);
