@@ -86,3 +86,24 @@ These had not been seen to fail. Each now did, with its own symptom, once its fi
 | `9c75ede4` | `ArchiveStatusTest.aMoveIsNotCompleteWhileALeaderUsesTheOldPlace` | The flush exits with 0. |
 | `06cadb53` | `RacingCommandsTest.aSlowClockLosesNoRecordAndKeepsNoOperatorLockedOut` | The record is refused as expired. With only the other half out, the new admin key is unknown. |
 | `386f7fec` | `RacingCommandsTest.aBundleFromBeforeTheAuthorityChangedIsNotAdded` | The node is added. |
+
+## A third check, by another model
+
+It read the second checker's own changes (`ad9331df`, `7fe8c51f`, `f8e82a8e`, `66b2fccf`), and what `5a5e4cee`, `bd56ab99`, `e58982d7`, `fcee8c44`, `20804700`, `d0fad4dc`
+and `f1660614` changed in existing tests, checkers and invariants. No test or planted bug was deleted, and no seed was changed.
+
+| Test | Had become | Now |
+|---|---|---|
+| The invariant in `RecordWriter.rebase` | Any base that trimmed nothing more passed: an older one too, or a first that trimmed nothing. | Only one that ends later than the replica's own. `TrimTest.aBaseThatTrimsNoMoreMustBeNewer` |
+| `OnlyArchivedIsTrimmed`, a renewed base | Any replica's could lack an entry, once some learner had started without it. | Only that learner's |
+| Torture's `RestoreAudit`, after a put-back | Once one node had refused a lost token rightly, the others could fail in any way. | They may only be `misrouted` or `unavailable` besides. |
+
+| As strict, or stricter | Why |
+|---|---|
+| The simulator's `Recovery` | It vouches in a subset of the states in which it did. |
+| `PlannedWorkRules`, a 504 on a full machine | The old excuse, with one more condition |
+| The known bugs in `HttpsTrustTest`, `ConnectionTest` and `AbandonedArchiveTest` | Each accepts less. The last also fails if the restore comes to refuse. |
+| The planted `block-ack-after-a-cut` and `move-without-a-last-look` | The same faults, in today's code. No test tells the first one's rule from K2's, which covers it. |
+| `LastCopiesTest` | `FailingStoreTest`'s five scripts, with the same numbers and assertions |
+| `TrimTest`'s power cuts | The old 60 seeds run unchanged, and again with renewed bases. |
+| `UnevenWorkTest`, `ArchiveSummaryTest`, `ClusterDiagnosisTest`, `TroubledCluster`, `Samples` | New signatures or samples. The other commits only add tests. |

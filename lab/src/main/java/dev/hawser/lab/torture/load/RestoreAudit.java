@@ -27,6 +27,8 @@ public final class RestoreAudit {
     private static final int AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int ANY_NODE = 0;
+    /** What a node may say that has no replica of the shard, or none that answers yet. */
+    private static final Set<ErrorCode> NO_VERDICT = Set.of(ErrorCode.MISROUTED, ErrorCode.UNAVAILABLE);
     /** Only an id above all of its stream's needs no archive. A fault may have written a UUID, and longer is greater. */
     private static final String GREATEST_IDS = "written-while-the-archive-is-not-mounted-";
 
@@ -68,11 +70,15 @@ public final class RestoreAudit {
             Request read = each.getKey().read(1, 1, false, each.getValue().lostToken);
             List<Reply> replies = nodes.stream().map(node -> patient.atNode(node).send(read)).toList().stream()
                     .map(CompletableFuture::join).toList();
-            if (!replies.stream().allMatch(Reply.Failure.class::isInstance)
-                    || replies.stream().noneMatch(reply -> refusals.contains(((Reply.Failure) reply).code()))) {
+            if (!replies.stream().allMatch(reply -> isAmong(reply, refusals) || isAmong(reply, NO_VERDICT))
+                    || replies.stream().noneMatch(reply -> isAmong(reply, refusals))) {
                 complain(each.getKey(), when, replies.stream().map(RestoreAudit::describe).toList().toString());
             }
         }));
+    }
+
+    private static boolean isAmong(Reply reply, Set<ErrorCode> codes) {
+        return reply instanceof Reply.Failure failure && codes.contains(failure.code());
     }
 
     private void check(HawserClient client, Account account, Tail tail, Consumer<String> tryLostToken) {
