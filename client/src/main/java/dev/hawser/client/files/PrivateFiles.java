@@ -2,9 +2,13 @@ package dev.hawser.client.files;
 
 import dev.hawser.files.Syncs;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -22,10 +26,12 @@ public final class PrivateFiles {
 
     public static void replace(Path path, byte[] content) throws IOException {
         Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
+        deleteAbandoned(folder);
         // A temporary file is created with mode 0600.
         Path temporary = Files.createTempFile(folder, TEMPORARY, "");
-        try {
-            Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        try (FileChannel file = FileChannel.open(temporary, StandardOpenOption.WRITE, StandardOpenOption.SYNC)) {
+            lockIfPossible(file);
+            Channels.newOutputStream(file).write(content);
             Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);
@@ -33,7 +39,33 @@ public final class PrivateFiles {
         Syncs.sync(folder);
     }
 
-    /** Deletes what writes in this folder have left that a crash cut short. */
+    /** Where nobody can take a lock, no file counts as abandoned. */
+    private static void lockIfPossible(FileChannel file) {
+        try {
+            file.lock();
+        } catch (IOException unsupported) {
+            // Any other fault fails the write.
+        }
+    }
+
+    /** What a killed writer left may hold a secret. A live one has its file locked from before the first byte. */
+    private static void deleteAbandoned(Path folder) throws IOException {
+        try (DirectoryStream<Path> temporaries = Files.newDirectoryStream(folder,
+                each -> String.valueOf(each.getFileName()).matches("\\" + TEMPORARY + "\\d+"))) {
+            for (Path each : temporaries) {
+                try (FileChannel file = FileChannel.open(each, StandardOpenOption.READ, StandardOpenOption.WRITE,
+                        LinkOption.NOFOLLOW_LINKS)) {
+                    if (file.size() > 0 && file.tryLock() != null) {
+                        Files.delete(each);
+                    }
+                } catch (IOException | OverlappingFileLockException notOurs) {
+                    // It is another user's, or has just been renamed, or another thread is writing it.
+                }
+            }
+        }
+    }
+
+    /** Deletes all that crashes have left in a folder to which nothing else is writing. */
     public static void deleteLeftovers(Path folder) throws IOException {
         try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(folder, TEMPORARY + "*")) {
             for (Path each : leftovers) {
