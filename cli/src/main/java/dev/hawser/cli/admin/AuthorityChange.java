@@ -67,13 +67,20 @@ final class AuthorityChange {
         Authority authority = admin.authority();
         if (topology.authorityFloor() == authority.epoch()) {
             admin.secrets().keepForBackups(each -> each.epoch() < authority.epoch());
-            ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
-                    authority.issueClient(admin.cluster()), profile.key(), profile.authorities(),
-                    profile.retirements()));
+            ProfileFile.update(file, profile -> trustsLater(profile, admin.secrets().read(), authority)
+                    ? profile
+                    : new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
+                            authority.issueClient(admin.cluster()), profile.key(), profile.authorities(),
+                            profile.retirements()));
             if (complete) {
                 admin.secrets().update(held -> held.stream()
                         .filter(each -> each.epoch() > authority.epoch() || each.ca().equals(authority.ca())).toList());
             }
         }
+    }
+
+    /** Another run can make a whole rotation while this one is held up. */
+    private static boolean trustsLater(Profile profile, List<Authority> held, Authority authority) {
+        return held.stream().anyMatch(each -> each.epoch() > authority.epoch() && profile.roots().contains(each.ca()));
     }
 }

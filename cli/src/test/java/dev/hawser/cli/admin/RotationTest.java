@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +109,25 @@ class RotationTest {
             cluster.start(3);
             KnownBug.shows("BAD_CERTIFICATE", () -> cluster.ok("keys enrol --node 3"));
             cluster.ok("node remove 3");
+        }
+    }
+
+    @Test
+    void aRunThatEndsAfterTheNextRotationLeavesTheProfileWithTheNewAuthority() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin slow = Admin.connect(cluster.profile)) {
+            FutureTask<Boolean> finish = new FutureTask<>(() -> {
+                AuthorityChange.finish(slow, cluster.profile, true);
+                return true;
+            });
+            // Within one process, a turn at any file keeps other threads from all.
+            ProfileFile.inTurn(dir.resolve("other"), () -> assertDoesNotThrow(() -> {
+                Thread waiting = Thread.ofPlatform().start(finish);
+                cluster.await("it waits for its turn", () -> Stream.of(waiting.getStackTrace())
+                        .anyMatch(frame -> frame.getMethodName().equals("inTurn")));
+                return cluster.ok("keys rotate --authority");
+            }));
+            finish.get();
+            assertEquals(List.of(held(cluster).getLast().ca()), Profile.load(cluster.profile).roots());
         }
     }
 
