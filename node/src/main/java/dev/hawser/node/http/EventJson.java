@@ -59,8 +59,8 @@ public final class EventJson {
         void write(EventJson json, int place) throws IOException;
     }
 
-    private record Piece(int from, int to, int bytes) {
-        ByteBuffer encode(Each each) {
+    record Piece(int from, int to, int bytes) {
+        private ByteBuffer encode(Each each) {
             // Leaves room for base64, or for cursors.
             Output out = new Output(bytes + bytes / 3);
             try (JsonGenerator generator = JsonWriting.generator(out)) {
@@ -110,19 +110,25 @@ public final class EventJson {
     /** @param added about how much {@code write} puts around and into an event */
     static List<ByteBuffer> pieces(List<StoredEvent> events, int pieceBytes, ToIntFunction<StoredEvent> added,
             Each write) {
+        List<Piece> pieces = cut(events, Integer.MAX_VALUE, pieceBytes, added);
+        return pieces.size() == 1
+                ? List.of(pieces.getFirst().encode(write))
+                : pieces.parallelStream().map(piece -> piece.encode(write)).toList();
+    }
+
+    /** Each piece ends at {@code limit} events, or with the one that takes it to its size. */
+    static List<Piece> cut(List<StoredEvent> events, int limit, int pieceBytes, ToIntFunction<StoredEvent> added) {
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
             int bytes = 0;
-            while (to < events.size() && bytes < pieceBytes) {
+            while (to < events.size() && to - from < limit && bytes < pieceBytes) {
                 StoredEvent event = events.get(to++);
                 bytes += FIELD_BYTES + event.event().size() + added.applyAsInt(event);
             }
             pieces.add(new Piece(from, to, bytes));
         }
-        return pieces.size() == 1
-                ? List.of(pieces.getFirst().encode(write))
-                : pieces.parallelStream().map(piece -> piece.encode(write)).toList();
+        return pieces;
     }
 
     /** An object of the events, and then of other fields. */

@@ -33,26 +33,32 @@ final class EventStream implements Response.Chunks {
 
     /** The most that a shard adds to a cursor, short of a billion entries. */
     private static final int ID_BYTES_A_SHARD = 14;
+    /** A page has room for so many of its cursors' worth of events, since it carries that twice. */
+    private static final int CURSORS_A_PAGE = 8;
 
     private final Follower follower;
     private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
+    private final int pageEvents;
+    private final int pageBytes;
     private final ToIntFunction<StoredEvent> framing;
     private final Supplier<CompletableFuture<Reply>> keyCheck;
     private final Duration heartbeat;
     private final Executor encoder;
     /** What is left of the last batch, in pieces that each end with a message. */
-    private final ArrayDeque<List<ByteBuffer>> unsent = new ArrayDeque<>();
+    private final ArrayDeque<Supplier<CompletableFuture<List<ByteBuffer>>>> unsent = new ArrayDeque<>();
     private boolean ended;
 
     /** @param keyCheck is refused once the reader's key can no longer be honoured */
-    EventStream(Follower follower, FeedLease lease, FeedScope scope, int width,
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, int width, int pageEvents,
             Supplier<CompletableFuture<Reply>> keyCheck,
             Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
+        this.pageEvents = pageEvents;
+        this.pageBytes = Math.max(PIECE_BYTES, CURSORS_A_PAGE * ID_BYTES_A_SHARD * width);
         this.framing = framing(scope, width);
         this.keyCheck = keyCheck;
         this.heartbeat = heartbeat;
@@ -128,7 +134,7 @@ final class EventStream implements Response.Chunks {
             if (batch.events().isEmpty()) {
                 return CompletableFuture.completedFuture(remark.isEmpty() ? text(": idle\n\n") : remark);
             }
-            unsent.addAll(pieces(batch));
+            queue(batch);
             // The other shards' events must not hide one that has stopped.
             return remark.isEmpty() ? nextPiece() : CompletableFuture.completedFuture(remark);
         }, encoder);
@@ -136,22 +142,32 @@ final class EventStream implements Response.Chunks {
 
     /** Events are fetched ahead of a slow reader, so the key that they were fetched with may have been revoked since. */
     private CompletableFuture<List<ByteBuffer>> nextPiece() {
-        return keyCheck.get().thenApply(reply -> {
+        return unsent.remove().get().thenCompose(piece -> keyCheck.get().thenApply(reply -> {
             Problem.expect(Reply.class, reply);
-            return unsent.remove();
-        });
+            return piece;
+        }));
     }
 
-    private List<List<ByteBuffer>> pieces(FeedBatch batch) {
+    private void queue(FeedBatch batch) {
         List<StoredEvent> events = batch.events();
         if (inPages) {
-            return List.of(message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES)));
+            // Each in its turn: the cursors of many short pages would outgrow the reader's reservation.
+            EventJson.cut(events, pageEvents, pageBytes, framing).forEach(
+                    piece -> unsent.add(() -> CompletableFuture.supplyAsync(() -> page(batch, piece), encoder)));
+            return;
         }
-        return EventJson
+        EventJson
                 .pieces(events, PIECE_BYTES, framing,
                         (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
                                 .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
-                .stream().map(List::of).toList();
+                .forEach(piece -> unsent.add(() -> CompletableFuture.completedFuture(List.of(piece))));
+    }
+
+    private static List<ByteBuffer> page(FeedBatch batch, EventJson.Piece piece) {
+        boolean last = piece.to() == batch.events().size();
+        String cursor = last ? batch.cursor() : batch.cursorAfter(piece.to() - 1);
+        return message("id: " + cursor, FeedEndpoints.page(batch.events().subList(piece.from(), piece.to()), cursor,
+                !last || batch.more(), EventJson.Breaks.DATA_LINES));
     }
 
     private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {

@@ -1,7 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.Request;
-import dev.hawser.client.feed.FeedBatch;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.ReadAhead;
@@ -82,15 +82,18 @@ final class FeedEndpoints {
         if (!EventStream.isAskedFor(call.headers())) {
             call.reserve(Resource.BULK_READS, 1);
             return from(call, feeds, scope, cursor, start -> feeds.pageAsync(scope, start, limit))
-                    .thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
+                    .thenApply(batch -> Response
+                            .page(page(batch.events(), batch.cursor(), batch.more(), EventJson.Breaks.KEPT)));
         }
         call.reserve(Resource.STREAMS, 1);
         Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
+        int pageEvents = call.target().text("limit") == null ? Integer.MAX_VALUE : limit;
         String known = place(call.target(), call.headers());
         return from(call, feeds, scope, known, start -> feeds.widthAsync(scope).thenCompose(width -> {
             lease.addToEach(EventStream.framing(scope, width));
             return feeds.followAsync(scope, start)
-                    .thenApply(follower -> new EventStream(follower, lease, scope, width, () -> backend.send(keyCheck),
+                    .thenApply(follower -> new EventStream(follower, lease, scope, width, pageEvents,
+                            () -> backend.send(keyCheck),
                             limits.heartbeat(), bulk).response(call.headers(), known == null ? start : null));
         }));
     }
@@ -117,10 +120,10 @@ final class FeedEndpoints {
         return target.choice("start", "beginning", "end");
     }
 
-    static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {
-        return EventJson.page(batch.events(), true, breaks, json -> {
-            json.writeStringField("cursor", batch.cursor());
-            json.writeBooleanField("more", batch.more());
+    static List<ByteBuffer> page(List<StoredEvent> events, String cursor, boolean more, EventJson.Breaks breaks) {
+        return EventJson.page(events, true, breaks, json -> {
+            json.writeStringField("cursor", cursor);
+            json.writeBooleanField("more", more);
         });
     }
 }

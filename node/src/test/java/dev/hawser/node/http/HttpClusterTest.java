@@ -162,6 +162,29 @@ class HttpClusterTest {
         assertEquals(Collections.nCopies(30, 6), List.copyOf(seen.values()));
     }
 
+    /** A slow link must carry each message within the time for a reply. */
+    @Test
+    void messagesOfEveryTenantsFeedAreShortAndEachIdResumesAfterItsOwn() throws IOException {
+        String service = cluster.key(Access.READ);
+        String event = "{\"type\":\"paged\",\"data\":\"" + "x".repeat(20_000) + "\"}";
+        cluster.post(1, cluster.tenant("paged", 1), "/v1/tenants/paged/streams/s/events",
+                "{\"events\":[" + String.join(",", Collections.nCopies(7, event)) + "]}");
+        String path = "/v1/feed?type=paged";
+        try (ServerSentEvents feed = new ServerSentEvents(cluster, cluster.request(2, service, path))) {
+            ServerSentEvents.Message first = feed.next();
+            assertEquals(List.of("1", "2", "3"), first.data().findValuesAsText("version"));
+            assertEquals(first.id(), first.data().get("cursor").asText());
+            assertTrue(first.data().get("more").asBoolean());
+            assertEquals(List.of("4", "5", "6"), feed.next().data().findValuesAsText("version"));
+            assertEquals(List.of("7"), feed.next().data().findValuesAsText("version"));
+            try (ServerSentEvents resumed = new ServerSentEvents(cluster,
+                    cluster.request(3, service, path + "&limit=2").header("Last-Event-ID", first.id()))) {
+                assertEquals(List.of("4", "5"), resumed.next().data().findValuesAsText("version"));
+                assertEquals(List.of("6", "7"), resumed.next().data().findValuesAsText("version"));
+            }
+        }
+    }
+
     @Test
     void aServiceFollowsEveryTenantUntilItsKeyIsRevoked() throws IOException {
         String service = cluster.key(Access.READ);
