@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -25,9 +27,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code hawser} command. */
 public final class Main {
+    /** Held, because a logger that is collected forgets its level. */
+    private static final Logger NETTY_LOG = Logger.getLogger("io.netty");
+
     private Main() {}
 
     public static void main(String[] args) {
+        if (!commandFirst(List.of(args)).stream().limit(2).toList().equals(List.of("node", "run"))) {
+            // A command reports its own failures, in one line. A node's standard error is its log.
+            NETTY_LOG.setLevel(Level.OFF);
+        }
         HeadStart.of(args.length > 0 ? args[0] : "");
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
         Terminal terminal = new Terminal(System.in, out, System.err, true);

@@ -53,4 +53,13 @@ class HardenedHostIT {
             assertEquals("{\"owed\": 7}", result.out().strip());
         }
     }
+
+    /** Netty warns of this setting as it does of a machine with no hardware address. */
+    @Test
+    void aLibrarysWarningIsNotAmongACommandsErrors() throws Exception {
+        try (var _ = Installed.in(dir).clusterUp(1, 1)) {
+            assertEquals("", new Installed(dir, Map.of("HAWSER_PROFILE", "cluster/admin.profile", "HAWSER_JAVA_OPTS",
+                    "-Dio.netty.machineId=none")).run("status").ok().err());
+        }
+    }
 }
