@@ -15,6 +15,4 @@
 - **Cost.** A reader reaches eight pages at once only after six. While a client's link is busy, a page at a silent node waits 3 s, one that a node sits on waits 5 s, and no
   token read of several events is hedged. A reader or an import whose calls take over 2 s for another reason, such as a slow archive, also has fewer under way.
 - **Open.** `Pager` still asks eight shards at once, so a page or a group's batch of large events needs a link that carries 8 MiB within the timeout: `read` of 20 kB events on 16 shards
-  passed at 10 Mbit/s, and exited 1 at 4. Asking fewer would make a page wait for unavailable shards in turn. That was not tried; `SlowPagesTest` expects the failure. A slow upload still looks like a
-  silent node, so the append is copied (`SlowLinkTest` expects that too). The tester's import at 4 Mbit/s no longer gives up, but had stored only 52 of 60 events after 150 s, for six times their
-  bytes. The kernel's buffer hides an upload's progress from the client, and waiting by an append's size would delay every failover. Neither was tried.
+  passed at 10 Mbit/s, and exited 1 at 4. Asking fewer would make a page wait for unavailable shards in turn. That was not tried; `SlowPagesTest` expects the failure. Slow uploads were [mended later](slow-upload-is-copied.md).

@@ -74,7 +74,11 @@ final class Hedges {
     /** {@code leaderMoved} says that the shard's other appends now go elsewhere, so this one will have to as well. */
     boolean takesCopyOfAppend(NodeChannel channel, PendingCall call, boolean leaderMoved, long now) {
         return now - call.sentAt > SLOW_APPEND_NANOS
-                && (leaderMoved || (call.bytes <= MOST_APPEND_BYTES && channel.appendHedges.spend()));
+                && (leaderMoved || (!isLargeAppend(call) && channel.appendHedges.spend()));
+    }
+
+    static boolean isLargeAppend(PendingCall call) {
+        return call.isAppend() && call.bytes > MOST_APPEND_BYTES;
     }
 
     static boolean isPage(PendingCall call) {

@@ -35,6 +35,11 @@ public interface Io extends Executor {
         /** When anything last arrived. Only its changes matter. */
         long heardNanos();
 
+        /** Whether a request is reaching the node slowly. */
+        default boolean isUploading() {
+            return false;
+        }
+
         /** Whether part of a reply has arrived, and the rest is awaited. */
         default boolean isInFrame() {
             return false;

@@ -140,6 +140,10 @@ final class NodeChannel implements NodeConnection.Listener {
         return inFrameMillis == DELIVERING_MILLIS && trouble == null;
     }
 
+    boolean isUploading() {
+        return connection != null && connection.isUploading();
+    }
+
     /** Whether it has no connection, and is not making one. */
     boolean hasEnded() {
         return connection == null && dialling == null;

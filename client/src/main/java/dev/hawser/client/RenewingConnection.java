@@ -171,6 +171,11 @@ final class RenewingConnection implements Io.Connection {
     }
 
     @Override
+    public boolean isUploading() {
+        return current.open.isUploading();
+    }
+
+    @Override
     public long unsentBytes() {
         return current.open.unsentBytes();
     }

@@ -36,12 +36,14 @@ final class Router implements NodeChannel.Observer {
     private final MetadataFetcher metadataFetcher;
     private final LeaseQueue leaseQueue;
     private final AtomicLong linkBusyAt;
+    private final AtomicLong uplinkBusyAt;
     private long hintsAskedAt;
 
     Router(IoThread ioThread, Shared shared, SharedRounds rounds) {
         this.ioThread = ioThread;
         this.rounds = rounds;
         linkBusyAt = shared.linkBusyAt();
+        uplinkBusyAt = shared.uplinkBusyAt();
         routingTable = new RoutingTable(shared, ioThread.io, this);
         retries = new Retries(ioThread.io, this::dispatch, ioThread::wakeSoon);
         hedges = new Hedges(this::overdue, ioThread::wakeSoon);
@@ -53,8 +55,11 @@ final class Router implements NodeChannel.Observer {
 
     void tick(int millis) {
         routingTable.tick(millis);
-        if (routingTable.isAnyDelivering()) {
+        if (routingTable.isAny(NodeChannel::isDelivering)) {
             linkBusyAt.set(ioThread.now());
+        }
+        if (routingTable.isAny(NodeChannel::isUploading)) {
+            uplinkBusyAt.set(ioThread.now());
         }
         witnesses.tick();
         leaseQueue.tick();
@@ -459,10 +464,12 @@ final class Router implements NodeChannel.Observer {
         }
     }
 
-    /** On a full link a page queues behind others, or its connection is starved. A copy would only share that link. */
+    /** On a full link a page or a large append queues behind others, or its connection is starved. A copy would only share that link. */
     private boolean waitsForTheLink(NodeChannel channel, PendingCall call) {
-        long busyAt = linkBusyAt.get();
-        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS && Hedges.isPage(call)
+        long busyAt = Hedges.isPage(call)
+                ? linkBusyAt.get()
+                : Hedges.isLargeAppend(call) && otherLeader(channel, call) == 0 ? uplinkBusyAt.get() : Shared.NEVER;
+        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS
                 && !channel.isLongSilent() && ioThread.now() - call.sentAt < QUEUED_PATIENCE_NANOS + call.holdNanos();
     }
 

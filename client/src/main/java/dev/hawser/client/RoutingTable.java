@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -317,8 +318,8 @@ final class RoutingTable {
                 .allMatch(seed -> seed.failedSince(call.startedAt) && (!call.needsLease || seed.metAStranger()));
     }
 
-    boolean isAnyDelivering() {
-        return dialled.stream().anyMatch(NodeChannel::isDelivering);
+    boolean isAny(Predicate<NodeChannel> state) {
+        return dialled.stream().anyMatch(state);
     }
 
     void tick(int millis) {

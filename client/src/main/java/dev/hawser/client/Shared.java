@@ -13,14 +13,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param lastAnswers by address
  * @param leaders by shard
  * @param linkBusyAt when replies were last arriving without a break, or {@link #NEVER}
+ * @param uplinkBusyAt the same for requests that were leaving
  */
 record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
         Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers,
-        Map<Integer, Leaders.Seen> leaders, AtomicLong linkBusyAt) {
+        Map<Integer, Leaders.Seen> leaders, AtomicLong linkBusyAt, AtomicLong uplinkBusyAt) {
     static final long NEVER = Long.MIN_VALUE;
 
     Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
         this(cluster, seeds, retirements, options, locations, new Passes(),
-                new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new AtomicLong(NEVER));
+                new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new AtomicLong(NEVER),
+                new AtomicLong(NEVER));
     }
 }

@@ -42,6 +42,8 @@ public final class ClientPort {
     /** The requests of one read are handled before any other connection's. */
     private static final int READ_BYTES = 64 << 10;
     private static final int STALL_SECONDS = 30;
+    /** How often a client is told that its frame is still arriving. Its socket's buffer hides that from it. */
+    private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** Enough for a handshake with a busy node, and for the answers that the old connection still owes. */
     private static final long RENEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Reply RENEW = Reply.Failure.of(ErrorCode.UNAVAILABLE,
@@ -173,6 +175,7 @@ public final class ClientPort {
         private Payer owner = Payer.STRANGERS;
         private Batch encoding = new Batch();
         private int frameBytes;
+        private long progressDueAt;
         private boolean stuck;
         private boolean tunnelAsked;
         private boolean tunnelHasRoom = true;
@@ -334,7 +337,16 @@ public final class ClientPort {
         @Override
         protected void buffering(int bytes) {
             frameBytes = bytes;
+            progressDueAt = System.nanoTime() + 2 * PROGRESS_NANOS;
             account();
+        }
+
+        @Override
+        protected void heard(long nanos) {
+            if (frameBytes > 0 && nanos - progressDueAt >= 0 && !tunnelAsked && channel.isWritable()) {
+                progressDueAt = nanos + PROGRESS_NANOS;
+                sendEmptyFrame();
+            }
         }
 
         @Override

@@ -184,6 +184,9 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     /** A frame of this length is about to be buffered or, with 0, no longer is. Called on the event loop. */
     protected void buffering(int bytes) {}
 
+    /** Bytes have arrived at this time, be they only part of a frame. Called on the event loop. */
+    protected void heard(long nanos) {}
+
     private void drain() {
         drainScheduled.set(false);
         if (!channel.isActive()) {
@@ -265,6 +268,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     @Override
     public final void channelReadComplete(ChannelHandlerContext context) {
         heardNanos = System.nanoTime();
+        heard(heardNanos);
     }
 
     @Override

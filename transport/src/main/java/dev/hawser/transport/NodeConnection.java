@@ -12,18 +12,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection to one node's client port. A frame holds any number of {@link Envelopes}, of requests one way and
- * of replies the other; an empty frame is a ping, or its answer. Thread-safe.
+ * of replies the other; an empty frame is a ping, its answer, or the node's word that a frame is still arriving.
+ * Thread-safe.
  */
 public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     /** Above a full batch and the largest append: 1 MiB of data and 1,000 ids and types. */
     public static final int MAX_REQUEST_FRAME_BYTES = 4 << 20;
     public static final int MAX_REPLY_FRAME_BYTES = 64 << 20;
+    private static final long UPLOAD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Called on the connection's event loop, so it must not block. */
     public interface Listener {
@@ -43,6 +46,8 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     private final AppendPace pace = new AppendPace(System.nanoTime());
     private int encodedBytes;
     private volatile boolean inFrame;
+    private volatile boolean pinged;
+    private volatile long uploadingUntil = System.nanoTime();
 
     private NodeConnection(Sockets.Secured secured, Listener listener) {
         super(secured.channel());
@@ -177,7 +182,13 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     /** Asks the node for a sign of life, which moves {@link #heardNanos()}. */
     public void ping() {
+        pinged = true;
         sendEmptyFrame();
+    }
+
+    /** Whether the node has just said that a frame is reaching it slowly. */
+    public boolean isUploading() {
+        return uploadingUntil - System.nanoTime() > 0;
     }
 
     /** Whether part of a frame has arrived, and the rest is awaited. */
@@ -215,6 +226,10 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     @Override
     protected void received(ByteBuffer frame) {
         long now = System.nanoTime();
+        if (!frame.hasRemaining()) {
+            uploadingUntil = pinged ? uploadingUntil : now + UPLOAD_GAP_NANOS;
+            pinged = false;
+        }
         for (WireReader in = new WireReader(frame); in.hasMore();) {
             long id = in.number();
             Reply reply = Envelopes.readReply(in);
