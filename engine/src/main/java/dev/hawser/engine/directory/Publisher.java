@@ -41,9 +41,12 @@ public final class Publisher {
         genesis = loop.directory.genesis().encode();
     }
 
-    /** False while a node that started from the directory's base lacks older deltas. It must publish nothing until then. */
+    /**
+     * False while a node that started from the directory's base lacks older deltas, or while damage has cut its copy short, which
+     * may then name an earlier era or store. It must publish nothing until then.
+     */
     public boolean isReady() {
-        return sync.hasAllDeltas();
+        return sync.hasAllDeltas() && loop.directory.hasReachedPin();
     }
 
     /**

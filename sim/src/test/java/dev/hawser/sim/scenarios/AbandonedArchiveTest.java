@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Retirements;
+import dev.hawser.directory.records.Change;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
@@ -17,6 +19,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,33 @@ class AbandonedArchiveTest {
             int objects = s.world.archive.listAll("shards/", "").size();
             s.run(10 * SECOND);
             assertEquals(objects, s.world.archive.listAll("shards/", "").size());
+        });
+    }
+
+    /** Its copy of the directory ends before the restore, while its shard's certificates are from after it. */
+    @Test
+    void aRestoredNodeWithADamagedDirectoryWritesNothingToTheOldEra() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.order(new Change.Remark("a later order"));
+            s.recover();
+            archivist.flushAll();
+            archivist.restore();
+            Check.installAll(s.world);
+            s.world.machines().forEach(Machine::start);
+            s.recover();
+            Archiving.archive(s, archivist, 150);
+            s.settle();
+            Machine damaged = Archiving.followers(s).getFirst();
+            damaged.kill();
+            s.flipBits(damaged, Spot.find(damaged, "a later order".getBytes(StandardCharsets.UTF_8)));
+            Stage.Dam deltas = s.dam((_, to, message) -> to == damaged.node && message instanceof Message.Deltas);
+            s.world.localRetentionBytes = 1;
+            damaged.start();
+            s.run(20 * SECOND);
+            s.assume(damaged.boot().engine().directory().eras().all().isEmpty());
+            deltas.remove();
+            assertEquals(s.world.history.directory().eras().term(),
+                    EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE).catalog().era());
         });
     }
 }
