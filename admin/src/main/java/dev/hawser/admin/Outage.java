@@ -95,24 +95,24 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         String former = silentFormer.isEmpty()
                 ? ""
                 : "First start " + Names.nodes(silentFormer) + ", which may have a copy from before a move. ";
+        String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
+        String putBack = lostData.isEmpty() ? "" : "Put back the disks of " + Names.nodes(lostData) + " if you can. ";
         if (!holders.isEmpty()) {
-            return former + "A copy from before a move is left on " + Names.nodes(holders)
+            return former + start + putBack + "A copy from before a move is left on " + Names.nodes(holders)
                     + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
         }
         if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking)) {
             return "An election should end this in seconds. If it does not, check the network between the members.";
         }
-        String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String otherwise = missing.isEmpty() ? "If" : "Failing that, and if";
         if (unverified.size() >= lacking) {
             return start + otherwise + " no disk of " + Names.nodes(unverified)
                     + " was restored from a copy, run `hawser node vouch " + Names.arguments(unverified) + "`.";
         }
         if (unverified.size() + lostData.size() >= lacking) {
-            return former + start + "Put back the disks of " + Names.nodes(lostData)
-                    + " if you can. To go on without what they"
-                    + " held, which may include acknowledged events, run `hawser node vouch --accept-loss "
+            return former + start + putBack + "To go on without what they held,"
+                    + " which may include acknowledged events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData) + "`.";
         }
         return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();

@@ -106,6 +106,16 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void aFormerMembersCopyComesAfterAMemberThatIsOnlyDown() {
+        Outage outage = new Outage(List.of(7), List.of(), List.of(), List.of(5, 6), 2, List.of(), 0, List.of(4),
+                List.of());
+        assertEquals(
+                "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from before a move is left on node 4."
+                        + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
+                outage.advice());
+    }
+
+    @Test
     void theLastHolderOfTheDirectorysHistoryIsNeeded() {
         topology = topology(7, 8);
         List<Integer> members = topology.placement(Shards.DIRECTORY).current();

@@ -199,7 +199,8 @@ public final class DirectorySync {
         failureDetector.peers(heartbeat -> heartbeat.directoryVersion() <= loop.directory.version()
                 && !failureDetector.holdsDirectoryOf(heartbeat)).stream().filter(forked::add)
                 .forEach(peer -> loop.alarm("this node and node " + peer + " have different histories of the directory."
-                        + " Stop the one that most nodes differ from, empty its data folder, and start it"));
+                        + " Stop the one that most nodes differ from, empty its data folder, and start it. If it was away"
+                        + " when orders were lost, also delete its bundle's `directory` file, and the `directory-` lines of keys/trust"));
     }
 
     private void pull(int from) {
