@@ -182,7 +182,7 @@ public final class HostedShard implements Observer {
     }
 
     private boolean mayAnswer() {
-        return replica.answers() && !audit.isOpen();
+        return replica.answers() && !audit.barsAnswers();
     }
 
     /** Runs a request that needs this replica to answer: at once, unless a {@link LogAudit} is about to end. */
@@ -244,7 +244,7 @@ public final class HostedShard implements Observer {
         String trouble = isJoining()
                 ? "this node is still copying " + ReplicaDiagnosis.name(id)
                 : ReplicaDiagnosis.of(replica, set.failureDetector);
-        return trouble.isEmpty() && audit.isOpen()
+        return trouble.isEmpty() && audit.barsAnswers()
                 ? "this node waits for a majority to confirm its copy of " + ReplicaDiagnosis.name(id)
                         + ", since a member's key has been retired"
                 : trouble;

@@ -3,6 +3,7 @@ package dev.hawser.engine.replicas;
 import dev.hawser.api.KeyRank;
 import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
+import dev.hawser.consensus.Replica;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Loop;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * holder may have misled the replica meanwhile. So it answers nobody until keys in force have confirmed its log, which
  * takes one round trip. If a majority of them signs another entry in the place of a committed one, it starts again empty.
  * The same is asked of a replica that a leader cannot bring on, since a recovery may have given up its entries while it was away.
+ * That is no news against it, so it goes on answering meanwhile.
  */
 final class LogAudit {
     /** One open question: whether the log was true through {@code last}. */
@@ -54,9 +56,10 @@ final class LogAudit {
     /** The nodes as they were at the last review, for their key floors. */
     private List<NodeEntry> reviewed;
     private @Nullable Doubt doubt;
-    /** Of a replica that is not recovered: its commit, and when it was first seen led with that. */
+    /** Its commit, and when it was first and last seen waiting with that. */
     private long stuckAt = -1;
     private long stuckSince;
+    private long stuckUntil;
     private boolean stuckIsDoubted;
 
     LogAudit(HostedShard shard, ShardSet set) {
@@ -69,6 +72,10 @@ final class LogAudit {
 
     boolean isOpen() {
         return doubt != null;
+    }
+
+    boolean barsAnswers() {
+        return doubt != null && doubt.ofRetirement;
     }
 
     /**
@@ -100,19 +107,23 @@ final class LogAudit {
         return shard.replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
     }
 
-    /** True once for each commit at which it stays. */
-    private boolean isStuck() {
-        if (isRecovered() || log.last().index() == 0
-                || !shard.replica.isLed()) {
-            return false;
-        } else if (stuckAt != log.committed().index()) {
+    /**
+     * The replica is led and does not count, leads a term that has yet to commit, or is asked by a leader where its log ends. If that
+     * goes on and it commits nothing, its log is doubted, once for each commit at which it stays. Congested nodes are spared the work.
+     */
+    void onWaiting() {
+        long now = loop.now();
+        if (stuckAt != log.committed().index() || now - stuckUntil > 2 * loop.timeouts.stragglers()) {
             stuckAt = log.committed().index();
-            stuckSince = loop.now();
+            stuckSince = now;
             stuckIsDoubted = false;
         }
-        boolean stuck = !stuckIsDoubted && loop.now() - stuckSince > loop.timeouts.stragglers();
-        stuckIsDoubted |= stuck;
-        return stuck;
+        stuckUntil = now;
+        if (doubt == null && !stuckIsDoubted && log.last().index() > 0
+                && now - stuckSince > loop.timeouts.stragglers() && !set.failureDetector.congestion()) {
+            stuckIsDoubted = true;
+            open(false);
+        }
     }
 
     /** A floor that the log has committed was known to the replica when it took that entry. */
@@ -124,7 +135,7 @@ final class LogAudit {
 
     /** Runs a request now, unless an audit has just begun: that usually ends sooner than a retry elsewhere would. */
     void afterwards(Runnable request) {
-        if (doubt == null || loop.now() - doubt.since > loop.timeouts.request()) {
+        if (doubt == null || !doubt.ofRetirement || loop.now() - doubt.since > loop.timeouts.request()) {
             request.run();
         } else {
             doubt.requests.add(set.waits.until(doubt.since + loop.timeouts.request(), request, request));
@@ -132,20 +143,21 @@ final class LogAudit {
     }
 
     void tick() {
-        if (doubt == null && isStuck()) {
-            open(false);
+        Replica replica = shard.replica;
+        if (replica.isLed() && (!isRecovered() || (replica.leads() && log.committed().term() < replica.term()))) {
+            onWaiting();
         }
         Doubt open = doubt;
-        if (open != null && (log.committed().index() > open.last.index() || (!open.ofRetirement && isRecovered()))) {
+        if (open != null && log.committed().index() > open.last.index()) {
             // No retired key had a part in that commit, and its hash covers all before it.
             close(open);
         } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.stragglers()) {
             open.comparedAt = loop.now();
             askToConfirm(open);
             open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open)));
-            if (open.rivals.containsKey(shard.replica.leader())) {
+            if (open.rivals.containsKey(replica.leader())) {
                 // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
-                LogResets.giveUpSeat(shard.replica);
+                LogResets.giveUpSeat(replica);
             }
             open.rivals.clear();
             // These two are answered in any term. One shows a member's entry at the commit, the other a shorter log.
@@ -179,11 +191,12 @@ final class LogAudit {
         }
     }
 
-    /** Past the commit, an entry gives way by itself only to one of a later term. */
+    /** Past the commit, an entry gives way by itself to a chain that reaches a later term than this log. */
     private boolean isRival(LogPosition theirs) {
         LogPosition mine = log.position(theirs.index());
         return mine != null && !mine.equals(theirs) && (theirs.index() <= log.committed().index()
-                || (doubt != null && !doubt.ofRetirement && mine.term() >= theirs.term()));
+                || (doubt != null && !doubt.ofRetirement && mine.term() >= theirs.term()
+                        && log.last().term() >= shard.replica.term()));
     }
 
     private void ask(Doubt open, int claimant, LogPosition position, Runnable signed) {

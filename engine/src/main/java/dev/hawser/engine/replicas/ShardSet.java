@@ -210,6 +210,9 @@ public final class ShardSet implements ShardsView {
         if (inDoubt) {
             shard.audit.compare(verified.from().node(), message);
         }
+        if (message instanceof Message.AnnounceTerm) {
+            shard.audit.onWaiting();
+        }
         Rejection rejection = deliver(shard, verified, message);
         if (rejection == Rejection.STALE_TERM) {
             termAudit.onStaleTerm(shard, verified.from().node(), message);

@@ -3,6 +3,8 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -10,15 +12,36 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** E is away while the shard goes on from D's copy, which is behind E's. The lost terms are used again. */
+/** A member is away while its shard goes on from a copy that is behind its own. The lost terms are used again. */
 class ReturningMemberTest {
+    private static final String CASES = """
+            0, 1, true
+            0, 30, true
+            1, 1, true
+            1, 30, true
+            3, 1, true
+            3, 30, true
+            3, 1, false
+            3, 30, false
+            """;
+
     @ParameterizedTest
-    @CsvSource({"0, 1, true", "0, 30, true", "1, 1, true", "1, 30, true", "3, 1, true", "3, 30, true", "3, 1, false",
-            "3, 30, false"})
+    @CsvSource(textBlock = CASES)
     void aMemberWithWhatWasGivenUpIsCopiedAfresh(int lostTerms, int laterAppends, boolean knowsItsCommits) {
+        play(lostTerms, laterAppends, knowsItsCommits, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = CASES)
+    void soIsOneThatWasOnlyCutOff(int lostTerms, int laterAppends, boolean knowsItsCommits) {
+        play(lostTerms, laterAppends, knowsItsCommits, false);
+    }
+
+    private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts) {
         Stage.play(Shape.plain(8, 5, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
@@ -27,18 +50,13 @@ class ReturningMemberTest {
             s.d.kill();
             Stage.Dam acks = s
                     .dam((_, to, message) -> !knowsItsCommits && to == s.e.node && message instanceof Message.Ack);
-            for (int term = 0; term < lostTerms; term++) {
-                Machine leader = s.leader(members);
-                leader.boot().pause(true);
-                s.leader(s.allBut(leader));
-                leader.boot().pause(false);
-                s.run(SECOND);
-            }
+            loseTerms(s, members, lostTerms);
             IntStream.range(0, 10).forEach(_ -> s.commit());
             s.run(2 * SECOND);
 
             s.endChecks();
-            members.forEach(Machine::kill);
+            s.isolate(s.e);
+            members.stream().filter(member -> restarts || !member.equals(s.e)).forEach(Machine::kill);
             acks.remove();
             lost.forEach(Machine::wipe);
             s.allBut(s.e).forEach(Machine::start);
@@ -46,14 +64,85 @@ class ReturningMemberTest {
             lost.forEach(node -> s.operator.vouch(node.boot(), true));
             s.run(SECOND);
             List.of(s.a, s.b, s.c, s.d).forEach(node -> s.operator.vouch(node.boot(), false));
-            IntStream.range(0, laterAppends).forEach(_ -> s.commit());
+            IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
+            s.network.heal();
             s.e.start();
-            s.until("E has caught up", () -> s.replica(s.e) != null
-                    && s.replica(s.e).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
+            assertCatchesUp(s, s.e, s.a);
             assertEquals(2 + laterAppends, s.commit().version());
             assertEquals(2 + laterAppends, s.read(s.e, null).head());
             s.endsDown();
         });
+    }
+
+    /** Its term is later than the recalled shard's, and was proved by members whose word no longer counts. */
+    @Test
+    void soIsAMemberOfAShardThatWasRecalledWithoutIt() {
+        Stage.play(Shape.plain(7, 3, 1), s -> {
+            List<Machine> members = List.of(s.b, s.c, s.d);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.e, s.nodes.get(5), s.nodes.get(6)));
+            s.recover();
+            s.a.kill();
+            s.moveAndWait(s.b, s.c, s.d);
+            loseTerms(s, members, 4);
+            s.commit();
+
+            s.endChecks();
+            members.forEach(Machine::kill);
+            List.of(s.b, s.c).forEach(Machine::wipe);
+            s.allBut(s.d).forEach(Machine::start);
+            s.run(10 * SECOND);
+            s.operator.order(new Change.Recall(0, 1, Stage.ids(s.a)));
+            s.until("A has the shard again", () -> s.replica(s.a) != null);
+            s.operator.vouch(s.a.boot(), false);
+            Reply.Appended next = s.commit(s.a);
+            assertEquals(2, next.version());
+
+            s.d.start();
+            s.until("the shard has moved again", () -> s.replica(s.a) == null);
+            assertEquals(2, s.read(s.d, next.token()).head());
+            s.endsDown();
+        });
+    }
+
+    /** Nothing is lost. It led a term that nobody heard of, and waits long for the older entry that takes that place. */
+    @Test
+    void aSoundMemberThatWaitsKeepsItsLog() {
+        Stage.play(s -> {
+            Stage.Dam entries = s.dam((_, _, message) -> message instanceof Message.Append
+                    || message instanceof Message.Copy || message instanceof Message.Entries);
+            s.send(s.a, s.newAppend());
+            s.run(SECOND / 10);
+            s.a.boot().pause(true);
+            s.until("another leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+            Machine sound = s.allBut(s.a).stream().filter(s::anyLeads).findFirst().orElseThrow();
+            s.isolate(sound);
+            s.a.boot().pause(false);
+            s.until("a third leads", () -> s.allBut(sound).stream()
+                    .anyMatch(node -> s.anyLeads(node) && s.replica(node).term() > s.replica(sound).term()));
+            s.assume(s.anyLeads(s.a));
+            entries.remove();
+            s.dam((_, to, message) -> to == sound.node
+                    && (message instanceof Message.Append || message instanceof Message.Copy));
+            s.commit(s.a);
+            s.network.heal();
+            s.never(15 * SECOND, "it stops counting",
+                    () -> s.replica(sound).incarnation().recoveryStatus() != RecoveryStatus.RECOVERED);
+        });
+    }
+
+    private static void loseTerms(Stage s, List<Machine> members, int terms) {
+        for (int term = 0; term < terms; term++) {
+            Machine leader = s.leader(members);
+            leader.boot().pause(true);
+            s.leader(s.allBut(leader));
+            leader.boot().pause(false);
+            s.run(SECOND);
+        }
+    }
+
+    private static void assertCatchesUp(Stage s, Machine away, Machine other) {
+        s.until("it has caught up", () -> s.replica(away) != null && s.last(away).equals(s.last(other))
+                && s.replica(away).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
     }
 }
