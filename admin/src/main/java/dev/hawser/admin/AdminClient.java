@@ -49,7 +49,9 @@ public final class AdminClient {
     public static final String ANNOUNCE = "announce";
     public static final String TENANTS = "tenants";
     public static final String TENANT_STATES = "tenant-states";
+    /** Only the release before asks this. */
     public static final String REMOVALS = "removals";
+    public static final String OLD_REMOVAL = "old-removal";
     public static final String ACCESS = "access";
     public static final String CREDENTIALS = "credentials";
     public static final String AUDIT = "audit";
@@ -342,9 +344,10 @@ public final class AdminClient {
         return found;
     }
 
-    /** The orders that removed nodes. An older node gives all others too. */
-    public List<Outcome> removals(int node) {
-        return orIfOlder(() -> list(node, REMOVALS, Outcome::read), () -> audit(node));
+    /** The index of the newest removal that the node has known of for a minute, or 0. Earlier releases give no answer. */
+    CompletableFuture<Long> oldRemoval(int node) {
+        return client.withTimeout(PATIENCE).callAsync(node, OLD_REMOVAL, new byte[0])
+                .thenApply(bytes -> WireReader.leading(bytes, WireReader::number));
     }
 
     /** Whether the client's own credential is a provisioner's, on one node's word. */

@@ -1,16 +1,15 @@
 package dev.hawser.admin;
 
-import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * How far an order has come that takes a right away, such as a revocation or a freeze.
@@ -32,8 +31,7 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
     static Enforcement await(Evidence evidence, long index, boolean patient, Consumer<String> onWait)
             throws InterruptedException {
         Topology topology = evidence.directory().topology();
-        Map<Integer, Long> leaving = latelyRemoved(evidence, topology);
-        Deadline removalsExpire = Spread.expiryOf(leaving.values().stream().max(Long::compare).orElse(0L));
+        Set<Integer> leaving = latelyRemoved(evidence.calls, topology);
         Spread spread = new Spread(evidence, topology, index, Set.of());
         StaleMajorities majorities = StaleMajorities.honouringCredential(topology);
         boolean settles = patient
@@ -42,15 +40,18 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
             Deadline silenceExpires = Spread.expiryOf(StaleMajorities.CUT_OFF_MILLIS);
             if (!spread.await(Set::isEmpty, new Deadline(BRIEFLY)) || !leaving.isEmpty()) {
                 onWait.accept("waiting up to 30 s, after which a node that is cut off serves nothing: "
-                        + Names.nodes(union(spread.unheard(), leaving.keySet())));
+                        + Names.nodes(union(spread.unheard(), leaving)));
                 spread.await(Set::isEmpty, silenceExpires);
-                removalsExpire.sleepOut();
+                if (!leaving.isEmpty()) {
+                    silenceExpires.sleepOut();
+                }
             }
         } else if (!patient) {
             spread.await(Set::isEmpty, new Deadline(BRIEFLY));
         }
-        return new Enforcement(spread.unheard(), settles ? Set.of() : union(spread.unheard(), leaving.keySet()),
-                majorities.among(spread.unheard()));
+        Set<Integer> together = majorities.among(spread.unheard());
+        return new Enforcement(spread.unheard(), settles ? Set.of() : union(union(spread.unheard(), leaving), together),
+                together);
     }
 
     /** Sentences to follow the news of the order, if it needs any. The nodes could still {@code verb} it. */
@@ -58,7 +59,7 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
         if (!together.isEmpty()) {
             return " It may still be " + participle + " by " + Names.nodes(mayIgnore) + ". Of those, "
                     + Names.nodes(together) + " can keep a shard serving without the others, for as long as they are"
-                    + " cut off. Start, reconnect or remove them, and run this again.";
+                    + " cut off. Start or reconnect them, and run this again.";
         }
         if (!mayIgnore.isEmpty()) {
             return " For up to 30 s it may still be " + participle + " by " + Names.nodes(mayIgnore) + ".";
@@ -68,22 +69,17 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
                 : " No answer came from " + Names.nodes(unconfirmed) + ", which can no longer " + verb + " it.";
     }
 
-    /** A node that was cut off when it was removed hears of neither order. Gives the milliseconds that each has left. */
-    private static Map<Integer, Long> latelyRemoved(Evidence evidence, Topology topology) {
-        Map<Integer, Long> left = new TreeMap<>();
-        List<NodeEntry> removed = topology.nodes().stream().filter(NodeEntry::removed).toList();
-        List<Outcome> orders = removed.isEmpty() ? List.of() : evidence.list(AdminClient::removals, () -> {});
-        long now = System.currentTimeMillis();
-        for (Outcome order : orders) {
-            // An order's time is when it was signed, and it may have been offered for a while before it committed.
-            long millis = StaleMajorities.CUT_OFF_MILLIS
-                    - Math.max(0, now - order.timeMillis() - Evidence.ORDER_PATIENCE.toMillis());
-            if (millis > 0) {
-                removed.stream().filter(node -> node.since() == order.index())
-                        .forEach(node -> left.put(node.id(), millis));
-            }
-        }
-        return left;
+    /** A node that was cut off when it was removed hears of neither order. A majority must say that this was long ago. */
+    private static Set<Integer> latelyRemoved(AdminClient calls, Topology topology) {
+        DirectoryQuorum quorum = calls.quorum();
+        Function<Map<Integer, Long>, Set<Integer>> lately = given -> topology.nodes().stream()
+                .filter(node -> node.removed() && !quorum.isAmong(given.keySet().stream()
+                        .filter(member -> given.getOrDefault(member, 0L) >= node.since()).toList()))
+                .map(NodeEntry::id).collect(Collectors.toSet());
+        return lately.apply(Map.of()).isEmpty()
+                ? Set.of()
+                : lately.apply(Calls.await(Answers.until(quorum.members(), calls::oldRemoval,
+                        given -> lately.apply(given).isEmpty(), Duration.ZERO)).given());
     }
 
     private static Set<Integer> union(Set<Integer> some, Set<Integer> others) {

@@ -28,7 +28,7 @@ public final class Evidence {
         Optional<Outcome> send(SignedCommand command) throws InterruptedException;
     }
 
-    static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     /** A repeated signup may get an outcome of long ago, and so need a third. */
     private static final int MOST_DATES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(10);

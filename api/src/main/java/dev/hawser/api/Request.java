@@ -172,7 +172,7 @@ public sealed interface Request {
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "removals", "access",
                 "credentials",
-                "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory",
+                "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "announce", "vouch", "peer-hints", "bundle-memory",

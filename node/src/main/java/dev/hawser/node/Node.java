@@ -128,6 +128,7 @@ public final class Node implements NodeContext, AutoCloseable {
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
             fallBack.register(operations);
+            wiring.removalAges.register(operations);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
                 wiring.links.hint(call.body());
                 return new Reply.Result(new byte[0]);

@@ -44,6 +44,7 @@ final class Wiring implements Platform, LinkHost {
     final Engine engine;
     final KeyRotation keyRotation;
     final ArchiveAccess archive;
+    final RemovalAges removalAges = new RemovalAges(System::nanoTime);
 
     private final Node.Parts parts;
     private final Directory directory;
@@ -87,6 +88,7 @@ final class Wiring implements Platform, LinkHost {
         log("starting at level " + directory.level() + ", from directory version " + directory.version() + ", with "
                 + parts.config().data().toFile().getUsableSpace() / (1 << 20) + " MiB of disk free");
         seats.review(directory);
+        removalAges.review(directory.topology());
         Path firstOrder = parts.config().bundle().firstOrder();
         if (directory.level() == Build.FIRST_LEVEL && Files.exists(firstOrder)) {
             engine.holdFirstOrders(
@@ -230,6 +232,7 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void directoryChanged() {
         seats.review(directory);
+        removalAges.review(directory.topology());
         keyRotation.directoryChanged();
     }
 

@@ -15,6 +15,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireWriter;
@@ -165,6 +167,19 @@ class RetirementTest {
             cluster.start(all);
             cluster.await("it serves", () -> cluster.run("read acme account --raw").out().equals("7"));
             cluster.ok("tenant create globex");
+        }
+    }
+
+    @Test
+    void aRemovalIsNoOlderForItsSignersSlowClock() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            String key = cluster.ok("tenant create acme --json").json().get("key").asText();
+            cluster.stop(5);
+            admin.carryOut(new SignedCommand(Admin.newOrderId(), "ada",
+                    System.currentTimeMillis() - Duration.ofMinutes(5).toMillis(),
+                    List.of(Change.RemoveNode.byForce(5))));
+            assertEquals("[5]",
+                    cluster.ok("credential revoke --no-wait --json " + key).json().get("may_honour").toString());
         }
     }
 

@@ -20,8 +20,12 @@ public final class StaleMajorities {
     /** A node that has not heard from a majority of a shard for this long serves none of it. */
     public static final long CUT_OFF_MILLIS = 30_000;
 
-    /** A generation of members, and the nodes that a majority of it could mislead. */
-    private record Group(List<Integer> voters, Set<Integer> believers) {}
+    /** A generation of members, the nodes that a majority of it could mislead, and those of them that cannot be asked. */
+    private record Group(List<Integer> voters, Set<Integer> believers, Set<Integer> unasked) {
+        Group(List<Integer> voters, Set<Integer> believers) {
+            this(voters, believers, Set.of());
+        }
+    }
 
     private final Set<Group> groups;
     private final Set<Integer> liars;
@@ -31,10 +35,19 @@ public final class StaleMajorities {
         this.liars = liars;
     }
 
-    /** Nodes that have not heard of a credential's revocation keep each other serving if they are a majority. */
+    /**
+     * Nodes that have not heard of a credential's revocation keep each other serving if they are a majority. A removed one may be
+     * among them, until a majority of that generation has handed over.
+     */
     public static StaleMajorities honouringCredential(Topology topology) {
-        return new StaleMajorities(topology.placements().stream().flatMap(StaleMajorities::generations)
-                .map(voters -> new Group(voters, Set.copyOf(voters))).collect(Collectors.toSet()), Set.of());
+        Set<Group> groups = new HashSet<>();
+        for (Placement placement : topology.placements()) {
+            generations(placement).limit(placement.settled())
+                    .forEach(voters -> groups.add(new Group(voters, Set.copyOf(voters))));
+            generations(placement).skip(placement.settled()).forEach(voters -> groups.add(new Group(voters,
+                    Set.copyOf(voters), ids(voters.stream().map(topology::node).filter(NodeEntry::removed)))));
+        }
+        return new StaleMajorities(groups, Set.of());
     }
 
     /**
@@ -79,8 +92,10 @@ public final class StaleMajorities {
     public Set<Integer> among(Set<Integer> unheard) {
         Predicate<Integer> goesOn = node -> liars.contains(node) || unheard.contains(node);
         return groups.stream()
-                .filter(group -> group.voters.stream().filter(goesOn).count() >= Shards.majority(group.voters.size()))
-                .flatMap(group -> group.believers.stream()).filter(unheard::contains)
+                .filter(group -> group.voters.stream().filter(goesOn.or(group.unasked::contains)).count() >= Shards
+                        .majority(group.voters.size()))
+                .flatMap(group -> Stream.concat(group.believers.stream().filter(unheard::contains),
+                        group.unasked.stream()))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 

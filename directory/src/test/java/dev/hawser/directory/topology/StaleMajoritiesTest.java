@@ -84,8 +84,16 @@ class StaleMajoritiesTest {
 
     @Test
     void onlyAMajorityThatHasNotHeardKeepsHonouringACredential() {
-        StaleMajorities majorities = StaleMajorities.honouringCredential(withRemoved(1));
+        StaleMajorities majorities = StaleMajorities.honouringCredential(withRemoved());
         assertEquals(NONE, majorities.among(Set.of(2, 3, 6, 7, 14)));
         assertEquals(Set.of(6, 7, 8), majorities.among(Set.of(2, 6, 7, 8)));
+    }
+
+    @Test
+    void aRemovedNodeIsPartOfSuchAMajorityUntilItHasHandedOver() {
+        StaleMajorities majorities = StaleMajorities.honouringCredential(withRemoved(1, 8));
+        assertEquals(NONE, majorities.among(Set.of(2, 6, 7, 14)));
+        assertEquals(Set.of(1, 2, 3), majorities.among(Set.of(2, 3, 6, 7, 14)));
+        assertEquals(Set.of(11, 12, 13), StaleMajorities.honouringCredential(withRemoved(11, 12, 13)).among(NONE));
     }
 }
