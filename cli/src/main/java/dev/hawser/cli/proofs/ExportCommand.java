@@ -96,7 +96,8 @@ public final class ExportCommand extends HawserCommand {
         OutputStream sink = Channels.newOutputStream(file);
         ExportChecker checker = file.size() == 0
                 ? null
-                : resume(exporter, TrustRoots.updated(root, Objects.requireNonNull(client.provenMap())), file, partial);
+                : resume(exporter, TrustRoots.updated(root, Objects.requireNonNull(client.provenMap()),
+                        exporter.head().evidence()), file, partial);
         if (checker == null) {
             checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
             file.truncate(0);

@@ -5,6 +5,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.proof.TrustEvidence;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
@@ -87,8 +88,12 @@ public final class TrustRoots {
         return TrustRoot.of(Hash.parse(profile.cluster()), profile.retirements());
     }
 
-    /** With the retired keys and the growth that signed routes show. Only an operator's own profile is told of those. */
-    static TrustRoot updated(TrustRoot root, ClusterMap proven) {
+    /**
+     * With the retired keys and the growth that signed routes show. Only an operator's own profile is told of those.
+     *
+     * @param fresh gives the directory's past members, whose handovers would otherwise be judged by today's keys and size
+     */
+    static TrustRoot updated(TrustRoot root, ClusterMap proven, TrustEvidence fresh) {
         Retirements known = root.retirements();
         Map<Integer, Long> floors = new HashMap<>(known.keyFloors());
         IntStream.rangeClosed(1, proven.nodes().size()).filter(node -> proven.keyFloor(node) > known.keyFloor(node))
@@ -96,6 +101,8 @@ public final class TrustRoots {
         ClusterMap.Seating directory = proven.seating(Shards.DIRECTORY);
         Map<Integer, List<Integer>> members = new HashMap<>(known.directoryMembers());
         members.putIfAbsent(directory.settled(), directory.generations().getFirst());
+        fresh.membershipProofs().stream().map(handover -> handover.controlEntry().configuration())
+                .forEach(next -> members.putIfAbsent(next.target(), next.incoming()));
         int signers = IntStream.range(0, proven.shardCount())
                 .map(shard -> Shards.majority(proven.seating(shard).generations().getFirst().size())).min().orElse(0);
         return TrustRoot.of(clusterOf(root),

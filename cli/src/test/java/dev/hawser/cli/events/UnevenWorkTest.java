@@ -2,6 +2,7 @@ package dev.hawser.cli.events;
 
 import static dev.hawser.cli.events.CommandedCluster.meanwhile;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -157,6 +158,24 @@ class UnevenWorkTest {
             grown.hawser(0, "node", "add");
             grown.nodes.rescan();
             grown.as(own, 0, "export", "grown", "--out", out.toString());
+            grown.hawser(0, "verify", out.toString());
+        }
+    }
+
+    @Test
+    void anExportThatBeganAfterSuchGrowthResumes() throws Exception {
+        try (CommandedCluster grown = new CommandedCluster(ClusterSpec.of(1, 1, Ports.freeBase(3)))) {
+            grown.hawser(0, "tenant", "create", "after");
+            Path own = dir.resolve("older.profile");
+            grown.hawser(0, "credential", "create", "after", "--out", own.toString());
+            grown.hawser(0, "node", "add");
+            grown.hawser(0, "node", "add");
+            grown.nodes.rescan();
+            Path out = exportHalf(grown, "after");
+            byte[] begun = Files.readAllBytes(partialOf(out));
+            grown.as(own, 0, "export", "after", "--out", out.toString());
+            // One that starts again has another challenge.
+            assertArrayEquals(begun, Arrays.copyOf(Files.readAllBytes(out), begun.length));
             grown.hawser(0, "verify", out.toString());
         }
     }
