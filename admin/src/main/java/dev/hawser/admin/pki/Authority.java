@@ -20,6 +20,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -93,14 +94,23 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
 
     /**
      * The profile with a certificate which shows that its user holds the authority, so that a node honours its key while
-     * it cannot hear of revocations. Never save it. It is unchanged if the profile trusts none of these authorities.
+     * it cannot hear of revocations. Never save it. It is unchanged if none of these authorities follows from one that
+     * the profile trusts. The newest is used, since the others may have retired. If that was never published, the one
+     * that certified it is still in force.
      */
     public static Profile asHolder(Profile profile, List<Authority> held) {
-        return held.reversed().stream().filter(each -> profile.roots().contains(each.ca)).findFirst()
+        return held.reversed().stream().filter(each -> profile.roots().stream().anyMatch(each::followsFrom))
+                .max(Comparator.comparingInt(Authority::epoch))
                 .map(own -> new Profile(profile.cluster(), profile.seeds(), profile.roots(),
                         own.issueClient(Hash.parse(profile.cluster()), HOLDER), profile.key(), List.of(),
                         profile.retirements()))
                 .orElse(profile);
+    }
+
+    /** An authority's name has its key. */
+    private boolean followsFrom(X509Certificate root) {
+        return ca.equals(root) || crossChain.stream()
+                .anyMatch(cross -> cross.getIssuerX500Principal().equals(root.getSubjectX500Principal()));
     }
 
     private TlsKey issueClient(Hash cluster, int keyEpoch) {

@@ -49,13 +49,13 @@ final class AuthorityChange {
                 next.signingKey().publicKey(), Der.bytes(next.ca()), Der.bytes(next.crossChain().getFirst())));
     }
 
-    /** The successor that an interrupted run saved, or else a new one, which is saved now. */
+    /** The successor that an interrupted run saved last, or else a new one, which is saved now. */
     private static Authority unpublished(Admin admin, Authority current) throws IOException {
         Predicate<Authority> follows = each -> each.epoch() == current.epoch() + 1;
         admin.secrets().update(held -> held.stream().anyMatch(follows)
                 ? held
                 : Stream.concat(held.stream(), Stream.of(current.next())).toList());
-        return admin.secrets().read().stream().filter(follows).findFirst().orElseThrow();
+        return admin.secrets().read().stream().filter(follows).toList().getLast();
     }
 
     /**

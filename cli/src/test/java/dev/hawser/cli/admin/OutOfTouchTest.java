@@ -74,6 +74,22 @@ class OutOfTouchTest {
         }
     }
 
+    @Test
+    void theAuthoritysHolderIsKnownWithAnOlderProfileAndBesideAnUnpublishedSecret() throws Exception {
+        Path older = dir.resolve("older.profile");
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            Files.copy(cluster.profile, older);
+            cluster.ok("keys rotate --authority");
+            Files.copy(AuthorityFile.beside(cluster.profile), AuthorityFile.beside(older));
+            cluster.stop(1, 2, 3);
+            cluster.start(3);
+            assertEquals(0, cluster.run(older, new byte[0], "status").exit());
+            new AuthoritySecrets(older).update(held -> List.of(held.getLast(), held.getLast().next()));
+            OperatedCluster.Ran status = cluster.run(older, new byte[0], "status");
+            assertEquals(0, status.exit(), status::toString);
+        }
+    }
+
     private static void assertRefused(OperatedCluster cluster, Path profile) {
         OperatedCluster.Ran status = cluster.run(profile, new byte[0], "status");
         assertTrue(status.exit() == 1 && status.out().isEmpty() && status.err().contains("cut off from a majority"),
