@@ -195,7 +195,7 @@ public final class Importer {
     }
 
     private void send() {
-        while (sentBytes < SENT_BYTES / LinkWindow.MOST * window.allowed() && !ready.isEmpty()) {
+        while (sentBytes < room() && !ready.isEmpty()) {
             Lane lane = ready.remove();
             List<Event> events = nextAppend(lane);
             if (!events.isEmpty()) {
@@ -212,6 +212,12 @@ public final class Importer {
         }
     }
 
+    /** From 96 KiB up. The questions that renew a lease queue behind it, so a slow link must carry it in seconds. */
+    private long room() {
+        int allowed = window.allowed();
+        return SENT_BYTES * allowed * allowed / (LinkWindow.MOST * LinkWindow.MOST);
+    }
+
     /** A setback keeps its place among what is sent for a while, which slows the import down. */
     private void deliver(Answer answer) {
         if (answer.reply instanceof Reply.Failure failure && failure.code().isPassing()) {
@@ -224,10 +230,11 @@ public final class Importer {
     private List<Event> nextAppend(Lane lane) {
         List<Event> events = new ArrayList<>();
         long bytes = 0;
+        long mostBytes = Math.min(Limits.APPEND_BYTES, room());
         for (Numbered next : lane.waiting) {
             bytes += next.event.size();
             if ((refused != null && next.number >= refused.number)
-                    || (!events.isEmpty() && (events.size() == lane.mostEvents || bytes > Limits.APPEND_BYTES))) {
+                    || (!events.isEmpty() && (events.size() == lane.mostEvents || bytes > mostBytes))) {
                 break;
             }
             events.add(next.event);

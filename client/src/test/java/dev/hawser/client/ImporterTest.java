@@ -81,6 +81,24 @@ class ImporterTest {
         assertTrue(most.get() <= 2, most + " at once");
     }
 
+    @Test
+    void aLinkThatCarriesHalfAMegabyteWithinADeadlineIsEnough() throws InterruptedException {
+        AtomicInteger underWay = new AtomicInteger();
+        Importer importer = new Importer((request, onReply) -> {
+            int events = ((Request.Append) request).events().size();
+            boolean fits = underWay.addAndGet(events) <= 10;
+            CompletableFuture.delayedExecutor(1100, TimeUnit.MILLISECONDS).execute(() -> {
+                underWay.addAndGet(-events);
+                onReply.accept(fits ? stored(events) : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the link is full"));
+            });
+        }, "key", Duration.ZERO);
+        for (int event = 1; event <= 20; event++) {
+            importer.add(event, "t", "s", Event.binary("e" + event, "", new byte[50_000]));
+        }
+        importer.finish();
+        assertEquals(20, importer.written());
+    }
+
     private Importer importer(Duration patience, IntFunction<Reply> answer) {
         return new Importer((request, onReply) -> {
             sent.add(((Request.Append) request).events().size());
