@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * That is no news against it, so it goes on answering meanwhile.
  */
 final class LogAudit {
+    /** A claimant that is no node. */
+    private static final int LEADERS_COMMIT = 0;
+
     /** One open question: whether the log was true through {@code last}. */
     private static final class Doubt {
         final LogPosition last;
@@ -160,10 +163,12 @@ final class LogAudit {
                 LogResets.giveUpSeat(replica);
             }
             open.rivals.clear();
-            // These two are answered in any term. One shows a member's entry at the commit, the other a shorter log.
+            // These are answered in any term. They show a member's entry at the commit, or the next if that one is trimmed,
+            // or a shorter log.
             for (int node : loop.directory.topology().placement(shard.id).current()) {
                 if (node != loop.self()) {
                     set.host.send(node, new Message.RepairRequest(shard.id, log.committed().index()));
+                    set.host.send(node, new Message.RepairRequest(shard.id, log.committed().index() + 1));
                     set.host.send(node, new Message.Probe(shard.id, 0));
                     if (!open.ofRetirement) {
                         set.host.send(node, new Message.RepairRequest(shard.id, open.last.index()));
@@ -180,15 +185,35 @@ final class LogAudit {
 
     /** Looks in a member's message for an entry that differs from a committed one. */
     void compare(int from, Message.ForShard message) {
-        LogPosition theirs = switch (message) {
-            case Message.Ack ack -> ack.synced();
-            case Message.RepairResponse response -> response.batch().entries().stream().map(Entry::position)
-                    .filter(this::isRival).findFirst().orElse(null);
-            default -> null;
-        };
-        if (doubt != null && theirs != null && isRival(theirs)) {
-            doubt.rivals.put(from, theirs);
+        Doubt open = doubt;
+        if (open == null) {
+            return;
         }
+        switch (message) {
+            case Message.Ack ack when isRival(ack.synced()) -> open.rivals.put(from, ack.synced());
+            case Message.RepairResponse response -> response.batch().entries().stream()
+                    .filter(entry -> isRival(entry.position()) || followsARival(entry)).findFirst()
+                    .ifPresent(entry -> open.rivals.merge(from, entry.position(), LogAudit::earlier));
+            case Message.CosignRequest request when from == shard.replica.leader() ->
+                compareWithLeader(open, request.body().position());
+            default -> {
+            }
+        }
+    }
+
+    /** A stalled leader gathers proofs of its commits. A majority can sign those while the ends of their logs wait for this one. */
+    private void compareWithLeader(Doubt open, LogPosition theirs) {
+        if (theirs.index() <= log.committed().index() && isRival(theirs)) {
+            ask(open, LEADERS_COMMIT, theirs, () -> startAgain(open));
+        }
+    }
+
+    private static LogPosition earlier(LogPosition one, LogPosition other) {
+        return one.index() <= other.index() ? one : other;
+    }
+
+    private boolean followsARival(Entry theirs) {
+        return theirs.index() == log.committed().index() + 1 && !theirs.follows(log.committed());
     }
 
     /** Past the commit, an entry gives way by itself to a chain that reaches a later term than this log. */

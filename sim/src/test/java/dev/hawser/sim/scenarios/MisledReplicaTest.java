@@ -24,9 +24,11 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -241,6 +243,68 @@ class MisledReplicaTest {
                 node.kill();
             }
             s.nodes.forEach(Machine::start);
+            assertMendsItself(s, token);
+        });
+    }
+
+    /** Nobody can stand aside, and the ends of the others' logs cannot commit without E. */
+    @Test
+    void atTheFirstLevelAnEarlierCommitIsTheProof() {
+        Stage.playAtFirstLevel(s -> {
+            String token = misleadAfterTwoRotations(s, 20);
+            s.run(SECOND);
+            s.b.kill();
+            s.c.kill();
+            s.b.start();
+            s.c.start();
+            s.run(5 * SECOND);
+            assertMendsItself(s, token);
+        });
+    }
+
+    /** Nothing has committed since the fork, so the others can sign no rival. */
+    @Test
+    void atTheFirstLevelAShardWithNoProofAgainstItsMisledMemberNeedsAVouch() {
+        Stage.playAtFirstLevel(s -> {
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.e);
+            Stage.Dam acks = s.dam(Message.Ack.class, s.a, s.b, s.c, s.d);
+            s.operator.rotateKeys(Stage.ids(s.a, s.b));
+            s.until("both keys are retired", () -> stolen.stream().map(Stage::peer)
+                    .allMatch(key -> s.world.history.directory().isRetired(key.node(), key.keyRank())));
+            s.run(5 * SECOND);
+            forgeAtE(s, 20, stolen);
+            s.allBut(s.e).forEach(Machine::kill);
+            acks.remove();
+            s.allBut(s.e).forEach(Machine::start);
+            s.network.heal();
+            KnownBug.shows("the shard serves", () -> s.until("the shard serves", () -> s.replica(s.c).answers()));
+            s.allBut(s.e).forEach(node -> s.operator.vouch(node.boot(), false));
+            s.settle();
+            assertEquals(s.read(s.c, null).events(), s.read(s.e, null).events());
+        });
+    }
+
+    /** The others no longer have the entry in the place of E's last, and have no need to offer it a base. */
+    @Test
+    void aForgedCommitIsDroppedThoughItEndsWhereTheOthersHaveTrimmed() {
+        Stage.play(s -> {
+            s.world.localRetentionBytes = 1;
+            Archiving.restart(s, s.nodes);
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            String token = s.commit().token();
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.e);
+            s.rotate(s.a, s.b);
+            new Archivist(s.world, s.operator).setArchive();
+            long last = s.committed(s.a);
+            s.commit(s.a);
+            s.run(60 * SECOND);
+            long trimmed = Archiving.trimmed(s.a);
+            s.assume(trimmed > last && s.allBut(s.e).stream().allMatch(node -> Archiving.trimmed(node) == trimmed));
+            forgeAtE(s, (int) (trimmed - s.last(s.e).index()), stolen);
+            assertEquals(trimmed, s.committed(s.e));
             assertMendsItself(s, token);
         });
     }
