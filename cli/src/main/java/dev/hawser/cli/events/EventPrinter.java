@@ -35,6 +35,11 @@ final class EventPrinter implements AutoCloseable {
         this.mixesStreams = mixesStreams;
     }
 
+    /** Whether what {@link #print} gives is of no use without its {@link #end}. */
+    boolean makesOneObject() {
+        return format == Format.JSON;
+    }
+
     /** Adds to the object. */
     void print(List<StoredEvent> events) {
         String first = opened ? "," : OPENING;

@@ -59,7 +59,7 @@ final class FeedPrinter {
         pipe = position == null ? null : terminal.pipe();
     }
 
-    /** As JSON, all pages make one object, as HTTP would give it. */
+    /** As JSON, all pages make one object, as HTTP would give it, and none is delivered until that has ended. */
     void printExisting(@Nullable String cursor) {
         saving(() -> printPages(cursor));
     }
@@ -79,8 +79,10 @@ final class FeedPrinter {
                     ? feeds.pageAsync(scope, page.cursor(), pageSize())
                     : null;
             List<StoredEvent> events = page.events();
-            deliver(page, 0, events.size(), (first, end) -> printer.print(events.subList(first, end)));
-            if (position != null) {
+            if (position == null || printer.makesOneObject()) {
+                printer.print(events);
+            } else {
+                deliver(page, 0, events.size(), (first, end) -> printer.print(events.subList(first, end)));
                 position.delivered(page.cursor());
             }
             if (ahead == null) {
@@ -88,10 +90,19 @@ final class FeedPrinter {
             }
             page = ahead.join();
         }
-        if (position != null) {
-            position.finish();
-        }
+        awaitTaken();
         printer.end("\"cursor\":\"" + page.cursor() + "\",\"more\":" + more);
+        awaitTaken();
+        if (position != null) {
+            position.delivered(page.cursor());
+        }
+    }
+
+    private void awaitTaken() {
+        printer.awaitWritten();
+        if (pipe != null) {
+            pipe.awaitTaken();
+        }
     }
 
     /** As JSON, each event is a line that carries the cursor after it. Versions below {@code from} are left out. */
@@ -210,10 +221,7 @@ final class FeedPrinter {
             delivering.lock();
             try {
                 part.print(at, to);
-                printer.awaitWritten();
-                if (pipe != null) {
-                    pipe.awaitTaken();
-                }
+                awaitTaken();
                 if (pipe == null || to == at + 1) {
                     singlesLeft = Math.max(0, singlesLeft - 1);
                     position.delivered(batch, to - 1);

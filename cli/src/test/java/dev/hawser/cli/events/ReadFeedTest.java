@@ -196,6 +196,20 @@ class ReadFeedTest {
         }
     }
 
+    @Test
+    void aPositionCountsNothingOfAnObjectThatWasNotFinished() throws Exception {
+        hawser(0, "tenant", "create", "object");
+        client.append("object", "s", IntStream.rangeClosed(1, 9).mapToObj(ReadFeedTest::event).toList());
+        String[] read = {"read", "object", "--json", "--position", "p"};
+        List<Process> pipeline = ProcessBuilder.startPipeline(
+                List.of(cluster.process(read).redirectError(ProcessBuilder.Redirect.DISCARD),
+                        new ProcessBuilder("head", "-c", "1")));
+        pipeline.getFirst().waitFor();
+        assertEquals(9, Json.MAPPER.readTree(cluster.process(read).start().inputReader().readAllAsString())
+                .get("events").size());
+        assertEquals(0, Json.MAPPER.readTree(hawser(0, read)).get("events").size());
+    }
+
     private static String pipedInto(String... reader) throws IOException, InterruptedException {
         List<Process> pipeline = ProcessBuilder.startPipeline(List.of(
                 cluster.process("read", "headed", "--raw", "--position", "p", "--timeout", "60")
