@@ -7,12 +7,15 @@
   A model tester of the operator's tools found that one too, with both old members full.
 - **Fix.** The members say how far back they answer, and the leader counts (`Keepers`). What no majority answers for is read back by one that keeps it, before a voter is offered a base and before a move ends.
   Until then the shard visibly lacks a member, so `safe-to-stop`, `node remove` and `cluster restart` refuse as they always did. An alarm names the node that reads, so `status` also says what a drain waits for.
-- **A member that is far behind** takes the same path, since an old disk looks the same. One that kept its data and is needed for commits does not wait: a majority committed what it lacks.
+- **A member that is far behind** takes the same path, since an old disk looks the same. One that kept its data and is needed for commits waits only until what it gives up has been read back: a majority committed what it lacks.
+- **A wrong guess.** The first fix let such a member go at once, since its leader had trimmed, and so read, all that it kept. But damage stops the old members' trims, and not those of a leader that started past it.
+  The tester's script with full disks still lost its events, as each old member was needed in turn (`norDoesAMemberThatTheMajorityNeeds`).
 - **Rejected.** Counting the newcomer at once and reading afterwards: that needs a new state in every report, and a stored record of the debt. Copying from the leader's oldest volume: the leader may itself have started from a base.
 - **Tests.** `LastCopiesTest`, from `membersThatAreEmptiedInTurnKeepADamagedVolume` on; planted as `emptied-member-waits-for-no-look`, `move-counts-emptied-members` and `minority-answers-for-the-keepers`.
 - **Replaced tests.** The known bug's test waited for all three emptied members to count, which is now the fault. `TrimmingTest.soDoesAnEmptiedReplicaAfterAMove` had the second of three members lose the log in an outage, and
   expected it back. That one now waits (`theSecondMemberToLackTheLogWaitsOutAnOutage`). The test's move now replaces two members, so the last keeper has read back before the outage; its assertions are as they were.
 - **Cost.** The second of three members to lose the log within the days that nodes keep it, or the third of five, counts only after that log has been read back. That can take hours, or as long as the store is down or the damage stays.
+  If a far-behind member is needed for commits, and its leader has since restarted or started from a base, the shard takes no writes until that member has read back its own log.
   A node forgets at a restart what it read for its trims, so soon after restarts even the first may wait for the few volumes by which the members' trims differ. Any offer to a voter, and any archived shard's move, takes a round of questions more.
   Two messages of level 3 were changed before their release. Below level 3 the loss remains.
 - **What the tests uncovered.** A reader kept a window of a damaged object, and so failed once more after the object was mended. It now fetches again (`PageReader`).

@@ -52,10 +52,7 @@ final class BaseOffers {
         int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
-        // A learner is asked about before its move ends. What a needed member lacks was committed by a majority without it.
-        if (shard == null || stored == null
-                || !(backlog.isLearner() || backlog.wouldRestoreMajority()
-                        || keepers.mayDoWithout(shard, backlog.node()))) {
+        if (shard == null || stored == null || !mayStart(shard, backlog)) {
             return;
         }
         ArchiveCertificate newest = shard.replica.log().archived();
@@ -77,6 +74,13 @@ final class BaseOffers {
         } else {
             copy.start(backlog);
         }
+    }
+
+    /** A learner is asked about before its move ends. What a needed member lacks was committed by a majority without it. */
+    private boolean mayStart(HostedShard shard, Backlog backlog) {
+        return backlog.isLearner()
+                || (backlog.wouldRestoreMajority() && keepers.keepsNothingUnread(shard, backlog.node()))
+                || keepers.mayDoWithout(shard, backlog.node());
     }
 
     /** The same if the certificate is proof enough. After a rotation or a move, the next one soon is. */

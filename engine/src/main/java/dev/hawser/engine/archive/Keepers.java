@@ -59,6 +59,16 @@ final class Keepers {
                 && census.isSafeToLack(census.lackedByMost(next, other -> other != node && !set.host.diskFull(other)));
     }
 
+    /** As leader: whether all that a member keeps from before this node's trim has been read back. Ask again if not. */
+    boolean keepsNothingUnread(HostedShard shard, int node) {
+        long unknown = trimmer.passedOver(shard.id);
+        if (unknown == 0 || loop.directory.level() < Build.THIRD_LEVEL) {
+            return true;
+        }
+        Census census = census(shard);
+        return census != null && census.hasAnswered(node) && census.isReadFor(List.of(node), unknown);
+    }
+
     /** As leader, from level 3: null until the members have answered, so ask again. */
     @Nullable
     Census census(HostedShard shard) {
@@ -156,8 +166,13 @@ final class Keepers {
                             .count() < majority) {
                 return false;
             }
-            List<Integer> unread = answers.keySet().stream().filter(node -> (!mostKeepUp || keepsUp(node))
-                    && readByAnyFrom(answerOf(node).readThrough()) < dueOf(node, through)).toList();
+            return isReadFor(answers.keySet().stream().filter(node -> !mostKeepUp || keepsUp(node)).toList(), through);
+        }
+
+        /** Whether anyone has read back what these members keep of the entries through this one. They are asked to if not. */
+        private boolean isReadFor(List<Integer> members, long through) {
+            List<Integer> unread = members.stream()
+                    .filter(node -> readByAnyFrom(answerOf(node).readThrough()) < dueOf(node, through)).toList();
             unread.forEach(node -> await(node, through));
             return unread.isEmpty();
         }

@@ -309,18 +309,43 @@ class LastCopiesTest {
         });
     }
 
-    /** A member that is only behind leaves as many copies as there were, and its shard does not wait for the store. */
+    /** The damage has stopped B's trims, so it keeps what D, which has trimmed past it, never had. */
+    @Test
+    void norDoesAMemberThatTheMajorityNeeds() {
+        playWithDamageAfterATrim((s, damaged) -> {
+            restart(s, List.of(s.d));
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            s.endChecks();
+            long last = leaveBehind(s, s.b, s.d);
+            s.a.boot().pause(true);
+            s.b.boot().pause(false);
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(s.b) > last);
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(s.b) > last);
+            assertTrue(objects(s).containsKey(damaged));
+            s.a.boot().pause(false);
+        });
+    }
+
+    /** Pauses a member until the leader has trimmed past its last entry, which it returns. */
+    private static long leaveBehind(Stage s, Machine member, Machine leader) {
+        long last = s.committed(leader);
+        member.boot().pause(true);
+        while (trimmed(leader) <= last + 20) {
+            s.commit(List.of(leader), s.newAppend(Request.Append.ANY_VERSION, 2000));
+            s.run(SECOND / 2);
+        }
+        return last;
+    }
+
+    /** The leader has read back all that C gives up, and the shard does not wait for what only the leader keeps. */
     @Test
     void aMemberThatTheMajorityNeedsWaitsForNoLook() {
         playArchived((s, archivist) -> {
             keepLittle(s, archivist, members(s));
             s.until("A leads", () -> s.replica(s.a).takesProposals());
-            long last = s.committed(s.c);
-            s.c.boot().pause(true);
-            while (trimmed(s.a) <= last + 20) {
-                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
-                s.run(SECOND / 2);
-            }
+            long last = leaveBehind(s, s.c, s.a);
             s.world.archive.hide(name -> name.matches(VOLUME));
             s.b.kill();
             s.c.boot().pause(false);
