@@ -203,7 +203,7 @@ class ReadFeedTest {
         String[] read = {"read", "object", "--json", "--position", "p"};
         List<Process> pipeline = ProcessBuilder.startPipeline(
                 List.of(cluster.process(read).redirectError(ProcessBuilder.Redirect.DISCARD),
-                        new ProcessBuilder("head", "-c", "1")));
+                        new ProcessBuilder("dd", "bs=64k", "count=1")));
         pipeline.getFirst().waitFor();
         assertEquals(9, Json.MAPPER.readTree(cluster.process(read).start().inputReader().readAllAsString())
                 .get("events").size());
