@@ -15,8 +15,8 @@
 - **How it showed.** A member that had only been paused or cut off still counted as recovered, so it never asked. It served the lost events to old tokens, refused new ones, and `status` said healthy.
   With a later term it won the election, and the shard took no writes. One that had restarted was not led, and so did not ask, if the shard had moved or been recalled: the others refused its term, and it theirs.
 - **Fix.** A replica also asks while a leader keeps probing it, in any term, and while it leads a term that commits nothing. It goes on answering meanwhile, since sound replicas wait too.
-- **Wrong guess.** That the probes were enough. A leader gets none.
+- **Wrong guess.** That the probes were enough. A leader gets none. And that no replica need ask while a node is congested: the next tester kept one so with a slow disk (`soIsOneBesideANodeThatStaysCongested`).
 - **A bug in the first fix.** A sound replica that waited for 3 s with an uncommitted entry gave up its seat, or was emptied, if an older term's entry had committed in that place. Such an entry now counts only if the replica knows of no later term,
   whose leader would replace it (`aSoundMemberThatWaitsKeepsItsLog`).
 - **Tests.** `ReturningMemberTest.soIsOneThatWasOnlyCutOff` and `soIsAMemberOfAShardThatWasRecalledWithoutIt`; planted as `probed-member-never-doubts` and `leader-never-doubts`.
-- **Cost.** A replica that is probed for 3 s with no commit costs its peers one round of signatures. No replica asks while a node is congested.
+- **Cost.** A replica that is probed for 3 s with no commit costs its peers one round of signatures. While a node is congested it waits 15 s.

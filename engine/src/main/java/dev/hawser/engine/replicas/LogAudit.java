@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * That is no news against it, so it goes on answering meanwhile.
  */
 final class LogAudit {
+    /** Among congested nodes sound replicas wait too, and their questions would add to the load. */
+    private static final int CONGESTED_WAITS = 5;
     /** A claimant that is no node. */
     private static final int LEADERS_COMMIT = 0;
 
@@ -112,7 +114,7 @@ final class LogAudit {
 
     /**
      * The replica is led and does not count, leads a term that has yet to commit, or is asked by a leader where its log ends. If that
-     * goes on and it commits nothing, its log is doubted, once for each commit at which it stays. Congested nodes are spared the work.
+     * goes on and it commits nothing, its log is doubted, once for each commit at which it stays.
      */
     void onWaiting() {
         long now = loop.now();
@@ -123,7 +125,8 @@ final class LogAudit {
         }
         stuckUntil = now;
         if (doubt == null && !stuckIsDoubted && log.last().index() > 0
-                && now - stuckSince > loop.timeouts.stragglers() && !set.failureDetector.congestion()) {
+                && now - stuckSince > loop.timeouts.stragglers()
+                        * (set.failureDetector.congestion() ? CONGESTED_WAITS : 1)) {
             stuckIsDoubted = true;
             open(false);
         }

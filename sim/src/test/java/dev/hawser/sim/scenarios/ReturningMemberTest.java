@@ -11,6 +11,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,16 +33,27 @@ class ReturningMemberTest {
     @ParameterizedTest
     @CsvSource(textBlock = CASES)
     void aMemberWithWhatWasGivenUpIsCopiedAfresh(int lostTerms, int laterAppends, boolean knowsItsCommits) {
-        play(lostTerms, laterAppends, knowsItsCommits, true);
+        play(lostTerms, laterAppends, knowsItsCommits, true, _ -> {});
     }
 
     @ParameterizedTest
     @CsvSource(textBlock = CASES)
     void soIsOneThatWasOnlyCutOff(int lostTerms, int laterAppends, boolean knowsItsCommits) {
-        play(lostTerms, laterAppends, knowsItsCommits, false);
+        play(lostTerms, laterAppends, knowsItsCommits, false, _ -> {});
     }
 
-    private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts) {
+    /** A node with a stopped disk says that work is queueing, for as long as it stays so. */
+    @Test
+    void soIsOneBesideANodeThatStaysCongested() {
+        play(1, 1, true, false, s -> {
+            s.d.stallDisk(true);
+            s.operator.createTenant("globex", 1, _ -> {});
+            s.run(SECOND);
+        });
+    }
+
+    private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
+            Consumer<Stage> beforeItReturns) {
         Stage.play(Shape.plain(8, 5, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
@@ -66,6 +78,7 @@ class ReturningMemberTest {
             List.of(s.a, s.b, s.c, s.d).forEach(node -> s.operator.vouch(node.boot(), false));
             IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
+            beforeItReturns.accept(s);
             s.network.heal();
             s.e.start();
             assertCatchesUp(s, s.e, s.a);
