@@ -56,6 +56,8 @@ final class PendingCall {
     long sentAt;
     long wakeAt;
     boolean done;
+    /** Whether it is overdue, and would have gone to another node but for a full link. */
+    boolean heldForLink;
     /** The channel whose answer the call is waiting for. */
     @Nullable
     NodeChannel active;

@@ -198,7 +198,7 @@ final class Router implements NodeChannel.Observer {
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
                 : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
-                || (channel.isLongSilent() && Hedges.isPage(call))
+                || (channel.isLongSilent() && Hedges.isPage(call)) || (channel.isSilent() && call.heldForLink)
                 || (call.isAppend() && hedges.takesCopyOfAppend(channel, call, otherLeader(channel, call) != 0, now))) {
             overdue(channel, call);
         }
@@ -448,8 +448,11 @@ final class Router implements NodeChannel.Observer {
 
     @Override
     public void overdue(NodeChannel channel, PendingCall call) {
-        if (channel.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()
-                && !waitsForTheLink(channel, call)) {
+        if (channel.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()) {
+            call.heldForLink = waitsForTheLink(channel, call);
+            if (call.heldForLink) {
+                return;
+            }
             call.abandonActive();
             if (call.request instanceof Request.Read) {
                 channel.readWasOverdue(call);
@@ -469,8 +472,10 @@ final class Router implements NodeChannel.Observer {
         long busyAt = Hedges.isPage(call)
                 ? linkBusyAt.get()
                 : Hedges.isLargeAppend(call) && otherLeader(channel, call) == 0 ? uplinkBusyAt.get() : Shared.NEVER;
-        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS
-                && !channel.isLongSilent() && ioThread.now() - call.sentAt < QUEUED_PATIENCE_NANOS + call.holdNanos();
+        // Another node needs time too, and after a silent one so may a third.
+        long half = (call.deadline - call.holdNanos() - (channel.isSilent() ? call.sentAt : call.startedAt)) / 2;
+        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS && !channel.isLongSilent()
+                && ioThread.now() - call.sentAt < Math.min(QUEUED_PATIENCE_NANOS, half) + call.holdNanos();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,6 +85,21 @@ class SlowLinkTest extends ClientFixture {
             page = next;
         }
         append.join();
+    }
+
+    @Test
+    void aReadWithAShortDeadlineIsAskedOfAnotherNodeInTimeThoughPagesKeepArriving() {
+        cluster.script = (node, request) -> node == 1 && request instanceof Request.Read read
+                && read.stream().equals("small") ? MockCluster.SILENCE : null;
+        CompletableFuture<?> page = client.atNode(1).readAsync("t", "s", ReadOptions.forward());
+        CompletableFuture<?> small = client.withTimeout(Duration.ofMillis(4900)).readAsync("t", "small",
+                ReadOptions.forward());
+        while (!small.isDone()) {
+            CompletableFuture<?> next = client.atNode(1).readAsync("t", "s", ReadOptions.forward());
+            page.join();
+            page = next;
+        }
+        small.join();
     }
 
     @Test
