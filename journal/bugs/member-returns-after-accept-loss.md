@@ -16,6 +16,9 @@
   With a later term it won the election, and the shard took no writes. One that had restarted was not led, and so did not ask, if the shard had moved or been recalled: the others refused its term, and it theirs.
 - **Fix.** A replica also asks while a leader keeps probing it, in any term, and while it leads a term that commits nothing. It goes on answering meanwhile, since sound replicas wait too.
 - **Wrong guess.** That the probes were enough. A leader gets none. And that no replica need ask while a node is congested: the next tester kept one so with a slow disk (`soIsOneBesideANodeThatStaysCongested`).
+- **Still incomplete,** as a tester of that fix showed. If the others had crashed since their last append, the returned member led them for good: it put only their last entries to the majority,
+  and they no longer knew those to be committed. It now also fetches the entry at the commit from which each asks it to resend (`soIsOneThatLeadsMembersWhoHaveCrashedSince`, planted as `rival-only-at-the-end`).
+  They cannot have forgotten every commit since the fork, since each acknowledged append was stored with one.
 - **A bug in the first fix.** A sound replica that waited for 3 s with an uncommitted entry gave up its seat, or was emptied, if an older term's entry had committed in that place. Such an entry now counts only if the replica knows of no later term,
   whose leader would replace it (`aSoundMemberThatWaitsKeepsItsLog`).
 - **Tests.** `ReturningMemberTest.soIsOneThatWasOnlyCutOff` and `soIsAMemberOfAShardThatWasRecalledWithoutIt`; planted as `probed-member-never-doubts` and `leader-never-doubts`.

@@ -44,6 +44,8 @@ final class LogAudit {
         final Set<Integer> asking = new HashSet<>();
         /** By member, an entry that differs from a committed one. */
         final Map<Integer, LogPosition> rivals = new TreeMap<>();
+        /** By member that refuses this leader's entries, its commit. After a restart it signs nothing later. */
+        final Map<Integer, Long> commits = new TreeMap<>();
         long comparedAt;
 
         Doubt(LogPosition last, long since, boolean ofRetirement) {
@@ -166,6 +168,8 @@ final class LogAudit {
                 LogResets.giveUpSeat(replica);
             }
             open.rivals.clear();
+            open.commits.forEach((node, index) -> set.host.send(node, new Message.RepairRequest(shard.id, index)));
+            open.commits.clear();
             // These are answered in any term. They show a member's entry at the commit, or the next if that one is trimmed,
             // or a shorter log.
             for (int node : loop.directory.topology().placement(shard.id).current()) {
@@ -193,7 +197,14 @@ final class LogAudit {
             return;
         }
         switch (message) {
-            case Message.Ack ack when isRival(ack.synced()) -> open.rivals.put(from, ack.synced());
+            case Message.Ack ack -> {
+                if (isRival(ack.synced())) {
+                    open.rivals.merge(from, ack.synced(), LogAudit::earlier);
+                }
+                if (ack.resendAfter() > 0) {
+                    open.commits.put(from, ack.resendAfter());
+                }
+            }
             case Message.RepairResponse response -> response.batch().entries().stream()
                     .filter(entry -> isRival(entry.position()) || followsARival(entry)).findFirst()
                     .ifPresent(entry -> open.rivals.merge(from, entry.position(), LogAudit::earlier));

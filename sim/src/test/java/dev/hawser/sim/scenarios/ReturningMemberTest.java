@@ -11,8 +11,9 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,13 +34,13 @@ class ReturningMemberTest {
     @ParameterizedTest
     @CsvSource(textBlock = CASES)
     void aMemberWithWhatWasGivenUpIsCopiedAfresh(int lostTerms, int laterAppends, boolean knowsItsCommits) {
-        play(lostTerms, laterAppends, knowsItsCommits, true, _ -> {});
+        play(lostTerms, laterAppends, knowsItsCommits, true, _ -> 0);
     }
 
     @ParameterizedTest
     @CsvSource(textBlock = CASES)
     void soIsOneThatWasOnlyCutOff(int lostTerms, int laterAppends, boolean knowsItsCommits) {
-        play(lostTerms, laterAppends, knowsItsCommits, false, _ -> {});
+        play(lostTerms, laterAppends, knowsItsCommits, false, _ -> 0);
     }
 
     /** A node with a stopped disk says that work is queueing, for as long as it stays so. */
@@ -49,11 +50,28 @@ class ReturningMemberTest {
             s.d.stallDisk(true);
             s.operator.createTenant("globex", 1, _ -> {});
             s.run(SECOND);
+            return 0;
         });
     }
 
+    /** They no longer know that their last entries are committed, so they sign only earlier ones. */
+    @ParameterizedTest
+    @CsvSource({"3, 2, true", "3, 2, false", "1, 2, true", "3, 30, true"})
+    void soIsOneThatLeadsMembersWhoHaveCrashedSince(int lostTerms, int laterAppends, boolean restarts) {
+        play(lostTerms, laterAppends, true, restarts, s -> {
+            s.run(5 * SECOND);
+            s.send(s.leader(List.of(s.a, s.b, s.c, s.d)), s.newAppend());
+            long before = s.last(s.a).index();
+            s.until("all have it", () -> Stream.of(s.a, s.b, s.c, s.d).allMatch(node -> s.committed(node) > before));
+            List.of(s.a, s.b, s.c, s.d).forEach(Machine::cutPower);
+            List.of(s.a, s.b, s.c, s.d).forEach(Machine::start);
+            return 1;
+        });
+    }
+
+    /** {@code beforeItReturns} says how many events it has added. */
     private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
-            Consumer<Stage> beforeItReturns) {
+            ToIntFunction<Stage> beforeItReturns) {
         Stage.play(Shape.plain(8, 5, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
@@ -78,12 +96,12 @@ class ReturningMemberTest {
             List.of(s.a, s.b, s.c, s.d).forEach(node -> s.operator.vouch(node.boot(), false));
             IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
-            beforeItReturns.accept(s);
+            int more = beforeItReturns.applyAsInt(s);
             s.network.heal();
             s.e.start();
             assertCatchesUp(s, s.e, s.a);
-            assertEquals(2 + laterAppends, s.commit().version());
-            assertEquals(2 + laterAppends, s.read(s.e, null).head());
+            assertEquals(2 + laterAppends + more, s.commit().version());
+            assertEquals(2 + laterAppends + more, s.read(s.e, null).head());
             s.endsDown();
         });
     }
