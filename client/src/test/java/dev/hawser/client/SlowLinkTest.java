@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
@@ -89,17 +90,20 @@ class SlowLinkTest extends ClientFixture {
 
     @Test
     void aReadWithAShortDeadlineIsAskedOfAnotherNodeInTimeThoughPagesKeepArriving() {
-        cluster.script = (node, request) -> node == 1 && request instanceof Request.Read read
-                && read.stream().equals("small") ? MockCluster.SILENCE : null;
-        CompletableFuture<?> page = client.atNode(1).readAsync("t", "s", ReadOptions.forward());
-        CompletableFuture<?> small = client.withTimeout(Duration.ofMillis(4900)).readAsync("t", "small",
-                ReadOptions.forward());
-        while (!small.isDone()) {
-            CompletableFuture<?> next = client.atNode(1).readAsync("t", "s", ReadOptions.forward());
-            page.join();
-            page = next;
+        cluster.script = (node, request) -> node == 2 && request instanceof Request.Read ? MockCluster.SILENCE : null;
+        try (HawserClient near = HawserClient.connect(cluster.profile(2), PATIENT.withNearNode(2))) {
+            List.of(1, 2, 3).forEach(node -> near.atNode(node).locate("t"));
+            CompletableFuture<?> page = near.atNode(1).readAsync("t", "s", ReadOptions.forward());
+            CompletableFuture<?> small = near.withTimeout(Duration.ofMillis(4900)).readAsync("t", "small",
+                    ReadOptions.forward());
+            while (!small.isDone()) {
+                CompletableFuture<?> next = near.atNode(1).readAsync("t", "s", ReadOptions.forward());
+                page.join();
+                page = next;
+            }
+            small.join();
         }
-        small.join();
+        assertTrue(cluster.got(Request.Read.class).contains(2));
     }
 
     @Test
