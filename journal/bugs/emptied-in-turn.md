@@ -9,7 +9,8 @@
   Until then the shard visibly lacks a member, so `safe-to-stop`, `node remove` and `cluster restart` refuse as they always did. An alarm names the node that reads, so `status` also says what a drain waits for.
 - **A member that is far behind** takes the same path, since an old disk looks the same. One that kept its data and is needed for commits waits only until what it gives up has been read back: a majority committed what it lacks.
 - **A wrong guess.** The first fix let such a member go at once, since its leader had trimmed, and so read, all that it kept. But damage stops the old members' trims, and not those of a leader that started past it.
-  The tester's script with full disks still lost its events, as each old member was needed in turn (`norDoesAMemberThatTheMajorityNeeds`).
+  The tester's script with full disks still lost its events, as each old member was needed in turn (`norDoesAMemberThatTheMajorityNeeds`); a second tester found the same.
+  Nor was a member that is behind asked, if a majority kept up: what only it keeps was read back once before. The store may have damaged it since, so it now reads too (`norDoesTheLastKeeperWhenItFallsBehind`).
 - **Rejected.** Counting the newcomer at once and reading afterwards: that needs a new state in every report, and a stored record of the debt. Copying from the leader's oldest volume: the leader may itself have started from a base.
 - **Tests.** `LastCopiesTest`, from `membersThatAreEmptiedInTurnKeepADamagedVolume` on; planted as `emptied-member-waits-for-no-look`, `move-counts-emptied-members` and `minority-answers-for-the-keepers`.
 - **Replaced tests.** The known bug's test waited for all three emptied members to count, which is now the fault. `TrimmingTest.soDoesAnEmptiedReplicaAfterAMove` had the second of three members lose the log in an outage, and

@@ -54,9 +54,13 @@ final class Keepers {
         Census census = census(shard);
         Configuration members = shard.replica.log().configuration();
         List<Integer> next = members.joint() ? members.incoming() : members.voters();
+        if (census == null || !census.hasAnswered(node)) {
+            return false;
+        }
         // Full members are all offered bases at once, so none can count on another.
-        return census != null
-                && census.isSafeToLack(census.lackedByMost(next, other -> other != node && !set.host.diskFull(other)));
+        long lacked = census.lackedByMost(next, other -> other != node && !set.host.diskFull(other));
+        boolean ownIsRead = census.isReadFor(List.of(node), lacked);
+        return census.isSafeToLack(lacked) && ownIsRead;
     }
 
     /** As leader: whether all that a member keeps from before this node's trim has been read back. Ask again if not. */
@@ -113,7 +117,7 @@ final class Keepers {
         private boolean take() {
             usedAt = loop.now();
             List<Integer> present = setting.members.members().stream().map(Configuration.Member::node)
-                    .filter(node -> node == loop.self() || set.failureDetector.healthy(node)).toList();
+                    .filter(Keepers.this::canAnswer).toList();
             if (!askedThisSecond) {
                 askedThisSecond = true;
                 certifiedBefore = certified;
@@ -199,6 +203,12 @@ final class Keepers {
             toRead.merge(node, through, Math::max);
             awaitedAt.put(node, loop.now());
         }
+    }
+
+    /** One that can write nothing counts as down, and still needs its offers. */
+    private boolean canAnswer(int node) {
+        return node == loop.self() || set.failureDetector.healthy(node)
+                || (set.failureDetector.reachable(node) && set.failureDetector.diskFull(node));
     }
 
     private boolean isRecent(long time) {

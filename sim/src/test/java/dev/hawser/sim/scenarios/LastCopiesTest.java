@@ -328,6 +328,28 @@ class LastCopiesTest {
         });
     }
 
+    /** The store damages the volume after the move's look. D and E keep up, and A is not needed. */
+    @Test
+    void norDoesTheLastKeeperWhenItFallsBehind() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            restart(s, List.of(s.d));
+            String damaged = damageNextVolume(s, archivist);
+            flipABit(s, damaged);
+            s.moveAndWait(s.d, s.e, s.a);
+            flipABit(s, damaged);
+            s.endChecks();
+            restart(s, List.of(s.a));
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            long last = leaveBehind(s, s.a, s.d);
+            s.a.boot().pause(false);
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(s.a) > last);
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(s.a) > last);
+            assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
     /** Pauses a member until the leader has trimmed past its last entry, which it returns. */
     private static long leaveBehind(Stage s, Machine member, Machine leader) {
         long last = s.committed(leader);
@@ -392,7 +414,11 @@ class LastCopiesTest {
         archive(s, archivist, 3);
         String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !before.contains(each))
                 .findFirst().orElseThrow();
-        objects(s).get(name)[objects(s).get(name).length / 2] ^= 1;
+        flipABit(s, name);
         return name;
+    }
+
+    private static void flipABit(Stage s, String name) {
+        objects(s).get(name)[objects(s).get(name).length / 2] ^= 1;
     }
 }
