@@ -145,8 +145,16 @@ final class LastLook {
                 ? newest.ofVolumeWith(store, end)
                 : null;
         while (certified == null && bases.firstKey() > end) {
-            Base before = objects.base(bases.firstEntry().getValue().previous());
-            bases.put(before.end().index(), before);
+            try {
+                Base before = objects.base(bases.firstEntry().getValue().previous());
+                bases.put(before.end().index(), before);
+            } catch (StoreException failure) {
+                // A lost base is written again only if it is missed while its own volume is read.
+                certified = failure.missingName() == null ? null : newest.ofVolumeWith(store, end);
+                if (certified == null) {
+                    throw failure;
+                }
+            }
         }
         Base own = certified == null
                 ? Objects.requireNonNull(bases.get(end))

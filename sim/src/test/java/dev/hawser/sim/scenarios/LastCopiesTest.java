@@ -254,6 +254,25 @@ class LastCopiesTest {
         });
     }
 
+    /** The look at an older volume passes that base on its way back from the newest. */
+    @Test
+    void aLostBaseBetweenOthersIsWrittenAgain() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            archive(s, archivist, 1);
+            Set<String> before = Set.copyOf(objects(s).keySet());
+            archive(s, archivist, 1);
+            String lost = objects(s).keySet().stream()
+                    .filter(name -> name.startsWith("shards/0/base-") && !before.contains(name)).findFirst()
+                    .orElseThrow();
+            archive(s, archivist, 1);
+            objects(s).remove(lost);
+            s.operator.move(0, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.within(60 * SECOND, "the move ends", () -> Stream.of(s.a, s.b, s.c).noneMatch(old -> votes(s, old)));
+            assertTrue(objects(s).containsKey(lost));
+        });
+    }
+
     /** The generation without B never takes over, so B is no newer a member than it was. */
     @Test
     void norDoesAMoveThatIsUndoneAndOrderedAgain() {
