@@ -107,3 +107,14 @@ and `f1660614` changed in existing tests, checkers and invariants. No test or pl
 | `LastCopiesTest` | `FailingStoreTest`'s five scripts, with the same numbers and assertions |
 | `TrimTest`'s power cuts | The old 60 seeds run unchanged, and again with renewed bases. |
 | `UnevenWorkTest`, `ArchiveSummaryTest`, `ClusterDiagnosisTest`, `TroubledCluster`, `Samples` | New signatures or samples. The other commits only add tests. |
+
+It then read the changes from `6cbba67b` to `a48896ca`. None had to be made strict again.
+
+| Test | Change | Why it holds |
+|---|---|---|
+| `TrimmingTest.soDoesAnEmptiedReplicaAfterAMove` | Its move replaces two members, and a new one is emptied. | It still fails with `Trimming.renewBase` taken out, which was run. Its old case now waits for the store: [a cost](emptied-in-turn.md), which another test asserts. |
+| `LastCopiesTest` | The known bug became assertions. | The second emptied member must not count until the volume is mended. Checks end where they did. |
+| `StaleMajoritiesTest` | Its first case has no removed node. | The old case is asserted with the opposite, safer answer. |
+| `ReturningMemberTest` | The member is also cut off while it is away, and need not restart. | The eight old cases remain, and its log must now equal the leader's. |
+| `SlowLinkTest`, an upload | The known bug became the best of five tries. | It would miss a copy that is only sometimes sent. Its author saw all five copied without the fix. |
+| `BusyDirectoryTest`, `Samples`, `Liar`, five planted bugs | Shared set-ups, renamed messages, moved code | The same assertions and faults |
