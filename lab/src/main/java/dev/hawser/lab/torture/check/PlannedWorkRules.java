@@ -28,7 +28,7 @@ final class PlannedWorkRules {
     void check(Line line, Violations violations) {
         Call call = callOf(line);
         Line.Planned work = call == null ? null : during(call);
-        if (call != null && work != null && call.inconclusive() && !isShed(call, work)) {
+        if (call != null && work != null && call.inconclusive() && !isCutOff(line, work) && !isShed(call, work)) {
             violations.add(Rule.DISTURBED, line, "during", work);
         }
     }
@@ -41,7 +41,11 @@ final class PlannedWorkRules {
         if (call == null || work == null) {
             return null;
         }
-        return !call.inconclusive() ? "answered" : isShed(call, work) ? "shed_by_a_full_machine" : "failed";
+        return !call.inconclusive()
+                ? "answered"
+                : isCutOff(line, work)
+                        ? "cut_off_by_an_eviction"
+                        : isShed(call, work) ? "shed_by_a_full_machine" : "failed";
     }
 
     private static @Nullable Call callOf(Line line) {
@@ -57,6 +61,12 @@ final class PlannedWorkRules {
                 && (call.via() == Call.Via.CLIENT
                         || (call.via() == Call.Via.HTTP && work.https().contains(call.node()))))
                 .findFirst().orElse(null);
+    }
+
+    /** An append that a node had passed on to the evicted leader is a write under way, whose outcome may be unknown. */
+    private static boolean isCutOff(Line line, Line.Planned work) {
+        return work.evicting() && line instanceof Line.Append append && append.call().via() == Call.Via.HTTP
+                && append.call().failedWith(ErrorCode.OUTCOME_UNKNOWN);
     }
 
     /**

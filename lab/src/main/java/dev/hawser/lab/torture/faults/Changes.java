@@ -72,6 +72,7 @@ final class Changes {
                 node.zone(), "--out", step.rig.bundleOf(node.id()).toString());
         step.rig.startAdded(node.id());
         step.aimAtEveryone();
+        step.goOnOnceReady(node.id());
         rebalance(step);
     }
 
@@ -91,6 +92,7 @@ final class Changes {
         }
         step.note("rebuilt after " + (System.nanoTime() - start) / 1_000_000 + " ms");
         ProcessFaults.restart(step, nodes);
+        step.goOnOnceReady(node);
         restore(step, node);
     }
 

@@ -1,6 +1,8 @@
 package dev.hawser.lab.torture.faults;
 
+import dev.hawser.admin.ClusterStatus;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.liar.Liar;
 import dev.hawser.lab.torture.load.Bystanders;
@@ -22,18 +24,30 @@ final class Retirements {
     /** As the manual retires a node, with no liar. */
     static void drainAndRemove(Step step) throws InterruptedException {
         int node = step.busiestLeader();
-        step.beginPlannedWork(List.of(node));
+        step.beginPlannedWork(List.of());
         step.operate("node", "drain", String.valueOf(node));
+        step.beginPlannedWork(List.of(node));
+        step.caller.awaitCallsBefore(step.recorder.now());
         step.mayRemove(node);
         finishRemoval(step, node);
     }
 
-    /** With no drain, and no liar. An HTTPS call that was passed on to the node may end with an unknown outcome. */
+    /** With no drain, and no liar. */
     static void removeHonest(Step step) throws InterruptedException {
         int node = step.busiestLeader();
-        step.beginPlannedWork(step.rig.members());
         step.mayRemove(node);
+        step.beginEviction(node);
+        step.operate("node", "remove", String.valueOf(node), "--no-wait");
+        step.await("some member has not heard that node " + node + " is removed",
+                () -> allHaveHeard(step.admin.survey(), node));
+        step.beginPlannedWork(List.of(node));
         finishRemoval(step, node);
+    }
+
+    private static boolean allHaveHeard(ClusterStatus status, int node) {
+        NodeEntry entry = status.topology().node(node);
+        return entry.removed() && status.silent().isEmpty()
+                && status.reports().values().stream().allMatch(report -> report.directoryVersion() >= entry.since());
     }
 
     static void finishRemoval(Step step, int node) throws InterruptedException {

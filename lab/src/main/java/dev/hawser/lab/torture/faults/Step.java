@@ -28,6 +28,13 @@ final class Step {
     private static final Duration ORDER_PATIENCE = Duration.ofMinutes(2);
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
 
+    /** A part of planned work, which lasts until the next. See {@link Line.Planned}. */
+    private record Phase(long start, Set<Integer> https, boolean evicting) {}
+
+    interface Condition {
+        boolean holds() throws InterruptedException;
+    }
+
     final Rig rig;
     final Admin admin;
     final Caller caller;
@@ -39,8 +46,7 @@ final class Step {
     private final ClusterStatus before;
     private final boolean alone;
     private final List<String> notes = Collections.synchronizedList(new ArrayList<>());
-    private volatile long plannedSince = Long.MAX_VALUE;
-    private volatile Set<Integer> undisturbed = Set.of();
+    private final List<Phase> phases = Collections.synchronizedList(new ArrayList<>());
 
     Step(Nemesis.Stage stage, Disks disks, ClusterStatus before, boolean alone, SplittableRandom random) {
         this.rig = stage.rig();
@@ -132,17 +138,50 @@ final class Step {
     }
 
     /** All that follows is work that must fail no call of the Java client, nor one over HTTPS at any member but these. */
-    void beginPlannedWork(List<Integer> butHttpsAt) {
-        undisturbed = rig.members().stream().filter(node -> !butHttpsAt.contains(node)).collect(Collectors.toSet());
-        plannedSince = recorder.now();
+    void beginPlannedWork(List<Integer> butHttpsAt) throws InterruptedException {
+        beginPhase(butHttpsAt, false);
+    }
+
+    /** The node is about to be cut off while it leads. */
+    void beginEviction(int node) throws InterruptedException {
+        beginPhase(List.of(node), true);
+    }
+
+    /** The work goes on, and HTTPS calls at this node are judged too from when it says that it is ready. */
+    void goOnOnceReady(int node) throws InterruptedException {
+        await("node " + node + " is not ready", () -> caller.isReady(rig.advertised(node)));
+        beginPlannedWork(List.of());
+    }
+
+    void await(String otherwise, Condition condition) throws InterruptedException {
+        long start = System.nanoTime();
+        while (!condition.holds()) {
+            if (System.nanoTime() - start > Nemesis.RECOVERY_LIMIT.toNanos()) {
+                throw CliException.failed(otherwise);
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    private void beginPhase(List<Integer> butHttpsAt, boolean evicting) throws InterruptedException {
+        if (alone && rig.hasFront()) {
+            rig.front().outlastHungCalls();
+        }
+        phases.add(new Phase(recorder.now(),
+                rig.members().stream().filter(node -> !butHttpsAt.contains(node)).collect(Collectors.toSet()),
+                evicting));
     }
 
     /** Waits for the calls that began during such work, so that the next fault cannot be blamed for them. */
     void endPlannedWork(String work) throws InterruptedException {
         long end = recorder.now();
-        if (alone && plannedSince < end) {
+        if (alone && !phases.isEmpty()) {
             caller.awaitCallsBefore(end);
-            recorder.add(new Line.Planned(plannedSince, end, work, undisturbed, mayHaveHadElections()));
+            boolean deposed = mayHaveHadElections();
+            for (Phase phase : phases.reversed()) {
+                recorder.add(new Line.Planned(phase.start, end, work, phase.https, deposed, phase.evicting));
+                end = phase.start;
+            }
         }
     }
 

@@ -131,8 +131,10 @@ public sealed interface Line {
      *
      * @param https the nodes whose HTTPS callers it must not disturb either
      * @param deposed whether some leader may have lost its place without handing over
+     * @param evicting whether a leader was being cut off, and not every member had heard
      */
-    record Planned(long start, long end, String work, Set<Integer> https, boolean deposed) implements Line {}
+    record Planned(long start, long end, String work, Set<Integer> https, boolean deposed,
+            boolean evicting) implements Line {}
 
     /**
      * A time in which the machine had nothing to spare, by the rig's own measure.

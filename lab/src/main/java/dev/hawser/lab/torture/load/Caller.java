@@ -80,6 +80,11 @@ public final class Caller implements AutoCloseable {
         }
     }
 
+    /** Whether a load balancer would send it calls. */
+    public boolean isReady(NodeSpec node) throws InterruptedException {
+        return http.isReady(node, ATTEMPT_LIMIT);
+    }
+
     /** From now on, half of the client's requests go through one that learns of every change of routes late. */
     public void addLateClient(Duration lag) {
         AtomicReference<Reply.Routes> routes = new AtomicReference<>(client.routes());

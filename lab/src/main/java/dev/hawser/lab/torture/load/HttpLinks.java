@@ -10,6 +10,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.lab.bench.HttpForms;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -65,6 +66,15 @@ final class HttpLinks implements AutoCloseable {
             return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, e.toString());
         } finally {
             renewal.readLock().unlock();
+        }
+    }
+
+    boolean isReady(NodeSpec node, Duration limit) throws InterruptedException {
+        try {
+            return http.send(to(node, "/readyz").timeout(limit).build(), HttpResponse.BodyHandlers.discarding())
+                    .statusCode() == HttpURLConnection.HTTP_OK;
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -58,8 +58,9 @@ class CheckerTest {
         return new Case(name, Set.of(), List.of(lines));
     }
 
-    private static final Line MOVE = new Line.Planned(5, 11, "move", Set.of(1), false);
-    private static final Line MOVE_WITH_ELECTIONS = new Line.Planned(5, 11, "move", Set.of(1), true);
+    private static final Line MOVE = new Line.Planned(5, 11, "move", Set.of(1), false, false);
+    private static final Line MOVE_WITH_ELECTIONS = new Line.Planned(5, 11, "move", Set.of(1), true, false);
+    private static final Line EVICTION = new Line.Planned(5, 11, "evict", Set.of(1), true, true);
     private static final Line CROWDED = new Line.Crowded(6, 12, true);
 
     private static final List<Case> CASES = List.of(
@@ -252,13 +253,19 @@ class CheckerTest {
                     acked(10, "a", 1)),
             bad("a retired key seals", Rule.RETIRED_KEY, new Line.LateSeal(1, 0, 9, 2, 1, 2)),
             bad("an append fails during a move", Rule.DISTURBED, MOVE, givenUp(CLIENT, 0, 5, "unavailable")),
-            good("the same before it", new Line.Planned(11, 20, "move", Set.of(), false),
+            good("the same before it", new Line.Planned(11, 20, "move", Set.of(), false, false),
                     givenUp(CLIENT, 0, 5, "unavailable")),
             bad("a read fails during a move", Rule.DISTURBED, MOVE,
                     new Line.Read(new Call(1, 10, 15, CLIENT, 0, "behind", null), S, new Line.Query(1, 1, false, null),
                             null)),
             bad("so does a call over HTTPS", Rule.DISTURBED, MOVE, givenUp(HTTP, 1, 5, "outcome_unknown")),
-            good("the same at the node that leaves", MOVE, givenUp(HTTP, 2, 5, "outcome_unknown")),
+            good("the same at a node that is removed or down", MOVE, givenUp(HTTP, 2, 5, "outcome_unknown")),
+            good("the same as a leader is evicted", EVICTION, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("a refusal then", Rule.DISTURBED, EVICTION, givenUp(HTTP, 1, 5, "unavailable")),
+            bad("the client does not know then", Rule.DISTURBED, EVICTION, givenUp(CLIENT, 0, 5, "outcome_unknown")),
+            bad("a read is cut off then", Rule.DISTURBED, EVICTION,
+                    new Line.Read(new Call(1, 10, 15, HTTP, 1, "outcome_unknown", null), S,
+                            new Line.Query(1, 1, false, null), null)),
             good("a single attempt is turned away", MOVE, givenUp(Call.Via.DIRECT, 1, 5, "unavailable")),
             bad("a machine with room sheds", Rule.DISTURBED, MOVE, givenUp(CLIENT, 0, 5, "overloaded")),
             bad("the move fills it", Rule.DISTURBED, MOVE, new Line.Crowded(6, 12, false),
