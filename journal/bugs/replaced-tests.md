@@ -117,4 +117,7 @@ It then read the changes from `6cbba67b` to `a48896ca`. None had to be made stri
 | `StaleMajoritiesTest` | Its first case has no removed node. | The old case is asserted with the opposite, safer answer. |
 | `ReturningMemberTest` | The member is also cut off while it is away, and need not restart. | The eight old cases remain, and its log must now equal the leader's. |
 | `SlowLinkTest`, an upload | The known bug became the best of five tries. | It would miss a copy that is only sometimes sent. Its author saw all five copied without the fix. |
+| `SlowLinkTest`, a short read | It goes to the silent node, and asserts that. | Stricter: it had passed without its fix. |
 | `BusyDirectoryTest`, `Samples`, `Liar`, five planted bugs | Shared set-ups, renamed messages, moved code | The same assertions and faults |
+
+Nobody else has checked that model's own changes: the first table's three, torture's [phases of planned work](t1-planned-work.md), and its [wait after `hung-store`](torture-errors-with-s3.md).

@@ -6,4 +6,5 @@
 - **Cause.** A call that the store never answers keeps one of its node's 16 readers until the call's own 30 s are over, though its request is refused after 5. That the 16 were all taken is from reading;
   every node logged its calls' end at 30 s. It is the time that the manual gives, and no answer was wrong.
 - **Fix, of the rig.** It took the fault for over while those calls still hung. Planned work now waits 35 s after the last, and is then judged as before. Other faults still follow at once.
+- **Test.** None of its own. The same seed then passed, but only one of its calls met the hang, so that shows little.
 - **Left.** A reader could leave its call when its request is given up. That was not tried: more calls would hang at once, and a slow store's late pages would be lost.
