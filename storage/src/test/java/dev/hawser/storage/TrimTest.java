@@ -69,6 +69,26 @@ class TrimTest {
         check(s);
     }
 
+    /** The segment that is being written is never compacted. */
+    @Test
+    void aDiskThatIsSmallerThanASegmentDoesNotFill() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        s.disk.kill();
+        s.disk.setCapacity(150 << 20);
+        s.settings = StoreSettings.forMemory(512 << 20);
+        s.start();
+        append(s, 0);
+        List<SealedBatch> log = logs.getFirst();
+        for (int i = 0; i < 200; i++) {
+            log.add(batches.next(0, log.getLast().end(), 500_000));
+            s.store.append(log.getLast());
+            s.store.commit(0, log.size());
+            trim(s, 0, log.size() - 2);
+            s.tick(1);
+            assertEquals(Store.Health.OK, s.store.health());
+        }
+    }
+
     /** A node that is no member of the directory has no entries of it, whose samples would stay alive. */
     @Test
     void largeRemainsWithAQuietShardsEndAreNotWrittenAgainAndAgain() throws IOException {

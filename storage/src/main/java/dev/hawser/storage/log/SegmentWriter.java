@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Puts groups into segment files. Each start of a node begins a new segment, so its unwritten part is all zeros. */
 final class SegmentWriter {
     private static final int ZERO_BLOCKS = 8;
+    private static final int LEAST_SEGMENT_BYTES = 16 << 20;
+    private static final int PARTS_OF_FREE_SPACE = 4;
 
     private final LogFiles files;
     private final Disk disk;
@@ -94,7 +96,7 @@ final class SegmentWriter {
             files.durableMark.advance(files.identity, 0);
         }
         Segment previous = files.segmentAt(first.start() - 1);
-        long fileBytes = Math.max(segmentBytes, disk.blockBytes() + first.end() - first.start());
+        long fileBytes = Math.max(nextSegmentBytes(), disk.blockBytes() + first.end() - first.start());
         Segment segment = new Segment(first.start(), 0, fileBytes);
         String unfinished = segment.name() + WholeFiles.UNFINISHED;
         close();
@@ -111,6 +113,14 @@ final class SegmentWriter {
         }
         files.put(segment);
         return new Open(segment, disk.open(segment.name(), Disk.Access.DIRECT));
+    }
+
+    /** The segment that is being written is never compacted, so a disk that it filled would stay full. */
+    private long nextSegmentBytes() throws IOException {
+        return segmentBytes <= LEAST_SEGMENT_BYTES
+                ? segmentBytes
+                : Math.clamp(Long.highestOneBit(disk.freeBytes() / PARTS_OF_FREE_SPACE), LEAST_SEGMENT_BYTES,
+                        segmentBytes);
     }
 
     private void trim(Segment segment, long usedBytes) throws IOException {
