@@ -19,7 +19,13 @@ It also waited three failure timeouts before it first asked, which is about as l
 could then never move its directory. For the same reason the commands do not wait if no node that answers has them.
 
 **Tests.** `DirectoryFromBaseTest.aNodeSaysThatItLacksTheOlderDeltasAndAsksForThemAtOnce` and `ClusterDiagnosisTest.theLastHolderOfTheDirectorysHistoryIsNeeded`.
-`MembershipTest` looked into the store to wait for the deltas; it now goes by `status` alone. `StoredClusterTest` is unchanged.
+`MembershipTest` looked into the store to wait for the deltas; it now goes by `status` alone.
 
 **Cost.** One field at the end of a node's status. A restarted node is `catching_up` until it has read its own deltas.
 **Left.** A sole holder that is still reading its own deltas after a restart looks like a node that lacks them, and so could be removed in that moment.
+
+## The same test had a second cause, in itself
+
+It later failed once with "the folder holds 0". It took for granted that a new node's folder has the event that was appended just before the node was added.
+But if that event is archived first, the node rightly starts from a base that covers it. An `archive flush` at that point made it fail so, for the new node.
+The test now appends again after the move, and requires that event of the new node and both of an old one. Formats 1 and 2 still require an exact count.

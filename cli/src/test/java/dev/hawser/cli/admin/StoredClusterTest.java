@@ -176,10 +176,14 @@ abstract class StoredClusterTest {
         }
         cluster.ok("export acme --out " + file);
         assertTrue(cluster.ok("verify --events " + file).out().contains("\"metadata\":" + metadata));
-        cluster.stop(2, 3, 5);
+        assertEquals(0, append(acme, "6", "acme account-7 --expect 5").exit());
         for (int node : new int[]{2, 5}) {
-            assertFolderVerifies(node, 1);
+            assertEquals(6, cluster.ok("read acme account-7 --json --node " + node).json().path("head").asInt());
         }
+        cluster.stop(2, 3, 5);
+        assertFolderVerifies(2, 2);
+        // With an archive, the new node may have started from a base that covers the first of those two.
+        assertFolderVerifies(5, format < 3 ? 2 : 1);
     }
 
     /** Each cursor gives the appends of its feed that came after it, and no others. */
