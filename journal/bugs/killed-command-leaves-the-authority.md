@@ -7,3 +7,5 @@
 - **Rejected.** Deleting by age misses a rerun at once. Deleting by the target's name fails a writer that runs beside it.
 - **Test.** `PrivateFilesTest`.
 - **Cost.** Each such write lists its folder. The file stays until the next write there, such as the rerun, and for good on a file system with no locks.
+- **A regression.** The first fix listed the folder at every write. A model tester's `trust refresh` of 6,000 profiles in one folder took 98 s, against 18 s in separate ones.
+  A process now lists each folder once (`PrivateFilesTest.aFolderIsListedOnlyForTheFirstOfManyWrites`).

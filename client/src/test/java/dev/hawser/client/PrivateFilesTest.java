@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.client.files.PrivateFiles;
 import java.io.IOException;
@@ -31,5 +32,13 @@ class PrivateFilesTest {
             assertEquals(List.of(".writing-2", ".writing-3", ".writing-notes", "profile"),
                     files.map(file -> dir.relativize(file).toString()).sorted().toList());
         }
+    }
+
+    @Test
+    void aFolderIsListedOnlyForTheFirstOfManyWrites() throws IOException {
+        PrivateFiles.replace(dir.resolve("first"), "new");
+        Path later = Files.writeString(dir.resolve(".writing-1"), "for the next process to find");
+        PrivateFiles.replace(dir.resolve("second"), "new");
+        assertTrue(Files.exists(later));
     }
 }

@@ -13,10 +13,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes files that only their owner can read, so that a crash leaves the old content or the new. */
 public final class PrivateFiles {
     private static final String TEMPORARY = ".writing-";
+    /** A folder is listed once, since one command may write thousands of profiles there. */
+    private static final Set<Path> SWEPT = ConcurrentHashMap.newKeySet();
 
     private PrivateFiles() {}
 
@@ -26,7 +30,9 @@ public final class PrivateFiles {
 
     public static void replace(Path path, byte[] content) throws IOException {
         Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
-        deleteAbandoned(folder);
+        if (SWEPT.add(folder)) {
+            deleteAbandoned(folder);
+        }
         // A temporary file is created with mode 0600.
         Path temporary = Files.createTempFile(folder, TEMPORARY, "");
         try (FileChannel file = FileChannel.open(temporary, StandardOpenOption.WRITE, StandardOpenOption.SYNC)) {
