@@ -17,10 +17,12 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,7 @@ public record Bundle(Path folder) {
         if (Files.exists(bundle.keys())) {
             throw new IOException(folder + " already holds a node's keys; choose an empty folder");
         }
+        requireNoOperatorsFiles(folder);
         String config = configText(cluster, topology.active(), node, settings);
         OwnerOnly.createFolders(bundle.keys());
         OwnerOnly.tighten(folder);
@@ -89,6 +92,19 @@ public record Bundle(Path folder) {
         PrivateFiles.replace(bundle.config(), config);
         NodeConfig.load(bundle.config());
         return bundle;
+    }
+
+    /** The whole folder goes to the node. */
+    private static void requireNoOperatorsFiles(Path folder) throws IOException {
+        if (Files.isDirectory(folder)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.{profile,authority,retired}")) {
+                Iterator<Path> found = files.iterator();
+                if (found.hasNext()) {
+                    throw new IOException(folder + " holds " + found.next().getFileName()
+                            + ", which no node may have; choose an empty folder");
+                }
+            }
+        }
     }
 
     private static String configText(Hash cluster, List<NodeSpec> nodes, NodeSpec node, Map<String, String> settings) {
