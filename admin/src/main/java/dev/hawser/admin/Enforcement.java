@@ -32,7 +32,8 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
             throws InterruptedException {
         Topology topology = evidence.directory().topology();
         Set<Integer> leaving = latelyRemoved(evidence.calls, topology);
-        Spread spread = new Spread(evidence, topology, index, Set.of());
+        // One whose keys went with their authority cannot hear, and may not know that either.
+        Spread spread = new Spread(evidence, topology.members().stream().map(NodeEntry::id).toList(), index);
         StaleMajorities majorities = StaleMajorities.honouringCredential(topology);
         boolean settles = patient
                 && spread.await(unheard -> majorities.among(unheard).isEmpty(), new Deadline(Spread.PATIENCE));

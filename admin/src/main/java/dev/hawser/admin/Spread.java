@@ -1,9 +1,8 @@
 package dev.hawser.admin;
 
-import dev.hawser.directory.topology.StaleMajorities;
-import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.LogPosition;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,13 +23,11 @@ public final class Spread {
     private final Optional<LogPosition> position;
     private Set<Integer> unheard;
 
-    /** Nodes that are {@code cutOff} by the order will never hear of it, and are not asked. */
-    public Spread(Evidence evidence, Topology topology, long index, Set<Integer> cutOff) {
+    public Spread(Evidence evidence, Collection<Integer> nodes, long index) {
         calls = evidence.calls;
         this.index = index;
         position = evidence.position(index);
-        unheard = new TreeSet<>(StaleMajorities.audience(topology));
-        unheard.removeAll(cutOff);
+        unheard = new TreeSet<>(nodes);
     }
 
     /** Starts a wait for something that expires by itself. */

@@ -31,7 +31,8 @@ final class Retirement {
     Retirement(Admin admin, Topology topology, long index, Set<Integer> retired, Set<Integer> cutOff) {
         this.admin = admin;
         this.retired = retired;
-        spread = new Spread(admin.evidence(), topology, index, cutOff);
+        spread = new Spread(admin.evidence(),
+                StaleMajorities.audience(topology).stream().filter(node -> !cutOff.contains(node)).toList(), index);
         majorities = StaleMajorities.believingKeys(topology, retired);
     }
 

@@ -32,7 +32,8 @@ final class TrustFiles {
         try {
             if (Files.exists(folder.resolve(TrustFolder.CA))
                     && TrustFolder.isOf(folder, admin.cluster(), admin.evidence().lastSeen())) {
-                write(folder, admin, terminal);
+                // Otherwise a slow command could put its older look over a later one's.
+                ProfileFile.inTurn(profile.toRealPath(), () -> write(folder, admin, terminal));
             }
         } catch (IOException | CliException e) {
             terminal.note("hawser: the change is made, but the trust files in " + folder + " could not be updated: "

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.cluster.Ports;
@@ -12,8 +13,12 @@ import dev.hawser.client.Profile;
 import dev.hawser.testkit.KnownBug;
 import dev.hawser.transport.Trust;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -80,6 +85,18 @@ class RotationTest {
     }
 
     @Test
+    void aNodeThatMissedTheEndOfItsAuthorityMayStillHonourAKey() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            String key = cluster.ok("tenant create acme --json").json().get("key").asText();
+            cluster.stop(5);
+            cluster.refused("keys rotate --authority", "Still on old keys: node 5");
+            cluster.ok("keys revoke --authority");
+            assertEquals("[5]",
+                    cluster.ok("credential revoke --no-wait --json " + key).json().get("may_honour").toString());
+        }
+    }
+
+    @Test
     void aNodeThatSleptThroughTwoAuthoritiesIsEnrolledAgain() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
             cluster.stop(5);
@@ -128,6 +145,35 @@ class RotationTest {
             }));
             finish.get();
             assertEquals(List.of(held(cluster).getLast().ca()), Profile.load(cluster.profile).roots());
+        }
+    }
+
+    @Test
+    void theTrustFilesAreWrittenFromALookThatNoOtherCommandCanOvertake() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of())) {
+            AtomicBoolean inTurn = new AtomicBoolean();
+            cluster.misreport(1, AdminClient.MARK, answer -> {
+                try (FileChannel turn = FileChannel.open(dir.resolve(".admin.profile.lock"), StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE)) {
+                    turn.tryLock();
+                } catch (OverlappingFileLockException _) {
+                    inTurn.set(true);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                return answer;
+            });
+            cluster.ok("keys rotate --node 1");
+            assertTrue(inTurn.get(), "it looks at the directory in its turn");
+        }
+    }
+
+    @Test
+    void noBundleIsMadeBesideTheAuthority() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of())) {
+            cluster.refused("node add --host 127.0.0.1 --zone z --port " + cluster.sparePort + " --out " + dir,
+                    "which no node may have");
+            assertEquals(1, cluster.status().get("nodes").size());
         }
     }
 
