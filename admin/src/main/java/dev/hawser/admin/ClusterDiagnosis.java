@@ -54,7 +54,7 @@ final class ClusterDiagnosis {
                         Collectors.mapping(ShardStatus::id, Collectors.toList())));
         outages.entrySet().stream().limit(MOST_OF_A_KIND).forEach(each -> add(Level.DOWN,
                 "No writes to " + Names.shards(each.getValue()) + ": " + each.getKey().cause() + ".",
-                each.getKey().advice()));
+                each.getKey().advice(ArchiveSummary.of(status).location() != null)));
         List<Integer> rest = outages.values().stream().skip(MOST_OF_A_KIND).flatMap(List::stream).toList();
         if (!rest.isEmpty()) {
             add(Level.DOWN, "No writes to " + Names.shards(rest) + " either.", "Mend the above, then look again.");

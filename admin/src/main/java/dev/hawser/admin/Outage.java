@@ -84,7 +84,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         return String.join("; ", causes);
     }
 
-    String advice() {
+    String advice(boolean hasArchive) {
         if (!full.isEmpty()) {
             return "Make room there, and writes resume by themselves.";
         }
@@ -103,7 +103,10 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
         }
         if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking)) {
-            return "An election should end this in seconds. If it does not, check the network between the members.";
+            return hasArchive
+                    ? "Unless an election ends this in seconds, check the network between the members, and `hawser archive status`:"
+                            + " one that is far behind may have to read its log back from the archive first."
+                    : "An election should end this in seconds. If it does not, check the network between the members.";
         }
         String otherwise = missing.isEmpty() ? "If" : "Failing that, and if";
         if (unverified.size() >= lacking) {

@@ -26,7 +26,11 @@ class ArchiveSummaryTest {
 
     /** A node that leads the shard in a term, as far as it knows. */
     private static NodeStatus leader(int node, long term, NodeArchive.Shard... measured) {
-        ReplicaStatus replica = new ReplicaStatus(0, node, term, RecoveryStatus.RECOVERED, true,
+        return member(node, node, term, measured);
+    }
+
+    private static NodeStatus member(int node, int leader, long term, NodeArchive.Shard... measured) {
+        ReplicaStatus replica = new ReplicaStatus(0, leader, term, RecoveryStatus.RECOVERED, node == leader,
                 Configuration.founding(List.of(1, 2, 3)), 1, 1);
         return new NodeStatus(node, 1, 1, 0, node, 0, 0, false, List.of(), Map.of(), Map.of(), List.of(),
                 List.of(replica), new NodeVersion("dev", 1, 1), false, null, 0,
@@ -36,6 +40,14 @@ class ArchiveSummaryTest {
 
     private static ArchiveSummary summary(Map<Integer, NodeStatus> reports) {
         return ArchiveSummary.of(new ClusterStatus(new DirectoryView(0, 0, ONE_SHARD), reports, Map.of()));
+    }
+
+    @Test
+    void aMajorityThatCannotCommitMayBeWaitingForTheArchive() {
+        ClusterStatus status = new ClusterStatus(new DirectoryView(0, 0, ONE_SHARD),
+                Map.of(1, member(1, 0, 1), 3, member(3, 0, 1)), Map.of(2, "refused"));
+        assertTrue(status.findings().stream().anyMatch(
+                finding -> finding.what().contains("a majority is up") && finding.advice().contains("archive status")));
     }
 
     /** The new leader may have acknowledged events, and has yet to measure them. */

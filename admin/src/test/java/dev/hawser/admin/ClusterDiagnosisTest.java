@@ -112,7 +112,7 @@ class ClusterDiagnosisTest {
         assertEquals(
                 "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from before a move is left on node 4."
                         + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
-                outage.advice());
+                outage.advice(false));
     }
 
     @Test

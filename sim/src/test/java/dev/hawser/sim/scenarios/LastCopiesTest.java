@@ -20,6 +20,7 @@ import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.directory.records.Change;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -366,6 +367,26 @@ class LastCopiesTest {
             objects(s).remove(damaged);
             s.within(30 * SECOND, "it starts from a base", () -> trimmed(s.a) > last);
             assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
+    /** Nothing is damaged, but B cannot know that, and its log cannot go on from a base and also keep its old entries. */
+    @Test
+    void aNeededMemberThatIsBehindANewLeadersTrimWaitsOutAnOutage() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            restart(s, List.of(s.d));
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            long last = leaveBehind(s, s.b, s.d);
+            s.world.archive.set(Fault.DOWN, 1);
+            s.a.kill();
+            s.b.boot().pause(false);
+            KnownBug.shows("it catches up", () -> s.within(30 * SECOND, "it catches up", () -> trimmed(s.b) > last));
+            s.world.archive.heal();
+            s.within(30 * SECOND, "it has a base", () -> trimmed(s.b) > last);
+            commit(s, s.newAppend());
+            s.a.start();
         });
     }
 
