@@ -108,7 +108,7 @@ and `f1660614` changed in existing tests, checkers and invariants. No test or pl
 | `TrimTest`'s power cuts | The old 60 seeds run unchanged, and again with renewed bases. |
 | `UnevenWorkTest`, `ArchiveSummaryTest`, `ClusterDiagnosisTest`, `TroubledCluster`, `Samples` | New signatures or samples. The other commits only add tests. |
 
-It then read the changes from `6cbba67b` to `a48896ca`. None had to be made strict again.
+It then read the changes from `6cbba67b` to `c8a19e79`. None had to be made strict again.
 
 | Test | Change | Why it holds |
 |---|---|---|
@@ -116,7 +116,8 @@ It then read the changes from `6cbba67b` to `a48896ca`. None had to be made stri
 | `LastCopiesTest` | The known bug became assertions. | The second emptied member must not count until the volume is mended. Checks end where they did. |
 | `StaleMajoritiesTest` | Its first case has no removed node. | The old case is asserted with the opposite, safer answer. |
 | `ReturningMemberTest` | The member is also cut off while it is away, and need not restart. | The eight old cases remain, and its log must now equal the leader's. |
-| `SlowLinkTest`, an upload | The known bug became the best of five tries. | It would miss a copy that is only sometimes sent. Its author saw all five copied without the fix. |
+| `SlowLinkTest`, an upload | The known bug became the best of five tries. | It would miss a copy that is only sometimes sent. Its author saw all five copied without the fix. One try would be stricter, but any starved thread rightly causes a copy. |
+| `StoredClusterTest`, a new node's folder | One more append, after the node has joined | Formats 1 and 2 count exactly, as before. In format 3 the new node must hold one event, as before, and the old node two. The event that a base may cover is still read at the new node. |
 | `SlowLinkTest`, a short read | It goes to the silent node, and asserts that. | Stricter: it had passed without its fix. |
 | `BusyDirectoryTest`, `Samples`, `Liar`, five planted bugs | Shared set-ups, renamed messages, moved code | The same assertions and faults |
 
