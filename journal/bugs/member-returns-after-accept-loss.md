@@ -19,6 +19,8 @@
 - **Still incomplete,** as a tester of that fix showed. If the others had crashed since their last append, the returned member led them for good: it put only their last entries to the majority,
   and they no longer knew those to be committed. It now also fetches the entry at the commit from which each asks it to resend (`soIsOneThatLeadsMembersWhoHaveCrashedSince`, planted as `rival-only-at-the-end`).
   They cannot have forgotten every commit since the fork, since each acknowledged append was stored with one.
+- **And again.** Two members that returned together copied the lost log from each other as each was emptied, and led by turns for good. An emptied replica now remembers the signed entry for a minute,
+  and drops at once any log that contradicts it (`soAreTwoThatReturnAsAThirdRestarts`, planted as `emptied-member-forgets-the-proof`). Counting more entries as rivals did not end it.
 - **A bug in the first fix.** A sound replica that waited for 3 s with an uncommitted entry gave up its seat, or was emptied, if an older term's entry had committed in that place. Such an entry now counts only if the replica knows of no later term,
   whose leader would replace it (`aSoundMemberThatWaitsKeepsItsLog`).
 - **Tests.** `ReturningMemberTest.soIsOneThatWasOnlyCutOff` and `soIsAMemberOfAShardThatWasRecalledWithoutIt`; planted as `probed-member-never-doubts` and `leader-never-doubts`.

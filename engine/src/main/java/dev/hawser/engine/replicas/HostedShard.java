@@ -208,7 +208,9 @@ public final class HostedShard implements Observer {
             return false;
         }
         removeCommitWaits(each -> each.pause.isOver());
-        audit.tick();
+        if (!audit.tick()) {
+            return false;
+        }
         if (answering != mayAnswer() || ledBy != otherLeader() || listener.waitInVain()) {
             changed();
         }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class LogAudit {
     /** Among congested nodes sound replicas wait too, and their questions would add to the load. */
     private static final int CONGESTED_WAITS = 5;
+    private static final long PROVEN_NANOS = TimeUnit.MINUTES.toNanos(1);
     /** A claimant that is no node. */
     private static final int LEADERS_COMMIT = 0;
 
@@ -56,6 +58,12 @@ final class LogAudit {
         }
     }
 
+    /**
+     * The entry that a majority signed against this replica's last log, which it could copy again from a member that shares it.
+     * That is forgotten in time, since another recovery may give up that entry too.
+     */
+    private record Proven(LogPosition position, long until) {}
+
     private final HostedShard shard;
     private final ShardSet set;
     private final Loop loop;
@@ -63,6 +71,7 @@ final class LogAudit {
     /** The nodes as they were at the last review, for their key floors. */
     private List<NodeEntry> reviewed;
     private @Nullable Doubt doubt;
+    private @Nullable Proven proven;
     /** Its commit, and when it was first and last seen waiting with that. */
     private long stuckAt = -1;
     private long stuckSince;
@@ -150,7 +159,21 @@ final class LogAudit {
         }
     }
 
-    void tick() {
+    /** Returns false if the replica has been replaced. */
+    boolean tick() {
+        Proven signed = proven;
+        if (signed != null && loop.now() - signed.until < 0 && log.committed().index() < signed.position.index()) {
+            LogPosition mine = log.position(signed.position.index());
+            if (mine != null && !mine.equals(signed.position)) {
+                replace(signed);
+                return false;
+            }
+        }
+        pursue();
+        return true;
+    }
+
+    private void pursue() {
         Replica replica = shard.replica;
         if (replica.isLed() && (!isRecovered() || (replica.leads() && log.committed().term() < replica.term()))) {
             onWaiting();
@@ -162,7 +185,7 @@ final class LogAudit {
         } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.stragglers()) {
             open.comparedAt = loop.now();
             askToConfirm(open);
-            open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open)));
+            open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open, rival)));
             if (open.rivals.containsKey(replica.leader())) {
                 // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
                 LogResets.giveUpSeat(replica);
@@ -218,7 +241,7 @@ final class LogAudit {
     /** A stalled leader gathers proofs of its commits. A majority can sign those while the ends of their logs wait for this one. */
     private void compareWithLeader(Doubt open, LogPosition theirs) {
         if (theirs.index() <= log.committed().index() && isRival(theirs)) {
-            ask(open, LEADERS_COMMIT, theirs, () -> startAgain(open));
+            ask(open, LEADERS_COMMIT, theirs, () -> startAgain(open, theirs));
         }
     }
 
@@ -255,12 +278,20 @@ final class LogAudit {
         open.requests.forEach(Waits.Wait::wake);
     }
 
-    private void startAgain(Doubt proved) {
+    private void startAgain(Doubt proved, LogPosition signed) {
         loop.alarm(proved.ofRetirement
                 ? "retired keys had misled this node's replica of " + ReplicaDiagnosis.name(shard.id)
                         + ", which it has dropped and copies again. Someone holds those keys, and clients that reached this node"
                         + " before it heard of their retirement may have been told what never happened"
                 : "this node had entries that its shards went on without, as after an accepted loss, so it copies those again");
+        replace(new Proven(signed, loop.now() + PROVEN_NANOS));
+    }
+
+    private void replace(Proven signed) {
         set.replaceWithEmpty(shard);
+        HostedShard fresh = set.get(shard.id);
+        if (fresh != null) {
+            fresh.audit.proven = signed;
+        }
     }
 }

@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hawser.api.Reply;
+import dev.hawser.consensus.HandOver;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -102,6 +103,46 @@ class ReturningMemberTest {
             assertCatchesUp(s, s.e, s.a);
             assertEquals(2 + laterAppends + more, s.commit().version());
             assertEquals(2 + laterAppends + more, s.read(s.e, null).head());
+            s.endsDown();
+        });
+    }
+
+    /** Each could copy what was given up from the other, and lead with it again. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
+    void soAreTwoThatReturnAsAThirdRestarts(int secondsApart, int lostTerms) {
+        Stage.play(Shape.plain(8, 5, 1), s -> {
+            List<Machine> lost = List.of(s.a, s.b, s.c);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
+            s.recover();
+            IntStream.range(0, 10).forEach(_ -> s.commit());
+            loseTerms(s, s.nodes.subList(0, 5), lostTerms);
+            s.run(2 * SECOND);
+
+            s.endChecks();
+            List.of(s.d, s.e).forEach(node -> node.boot().pause(true));
+            lost.forEach(Machine::wipe);
+            lost.forEach(Machine::start);
+            s.run(5 * SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot(), true));
+            s.run(SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot(), false));
+            // So the entries that were given up are of an earlier term than those in their places.
+            Machine leader = s.leader(lost);
+            Machine heir = leader.equals(s.b) ? s.c : s.b;
+            s.run(SECOND);
+            HandOver.of(s.replica(leader)).start(heir.node, false);
+            s.leader(List.of(heir));
+            IntStream.range(0, 3).forEach(_ -> s.commit(s.a, s.b, s.c));
+            s.run(3 * SECOND);
+
+            s.a.kill();
+            s.a.start();
+            s.d.boot().pause(false);
+            s.run(secondsApart * SECOND);
+            s.e.boot().pause(false);
+            List.of(s.d, s.e).forEach(node -> assertCatchesUp(s, node, s.a));
+            assertEquals(4, s.commit().version());
             s.endsDown();
         });
     }
