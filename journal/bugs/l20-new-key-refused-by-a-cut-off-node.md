@@ -10,5 +10,14 @@
 - **Tried.** Always saying `behind`, as named calls do, was rejected: a key of another cluster would be retried for ever.
 - **Test.** `CutOffTest.nodesThatAreCutOffDoNotCallANewKeyUnknown`, and the planted bug `call-a-new-key-unknown`.
 - **Cost.** While the directory has no leader, an unknown tenant, or a key that claims to be newer than the directory, gets `behind` in
-  place of a refusal. By reading, a group of nodes that is cut off with most of its own peers can still refuse wrongly until its distance to
-  the directory has counted up to 32 hops, for about 3 s.
+  place of a refusal.
+
+## Two nodes that were cut off together
+
+- **Found by.** A model tester, whose part was access and keys. Reading had predicted it.
+- **How it showed.** For 2 s after the cut, both gave 401 to a new tenant's key.
+- **Cause.** Each heard half of its peers, and took the other for a way to the directory until their distance had counted up to 32 hops.
+- **Fix.** A node that has not just heard the directory's leader, and has had no news, waits 900 ms and not 200, by when the silence shows. It refuses only if its distance has not grown.
+- **Test.** `CutOffTest.norDoesAPairThatSharesAShard`.
+- **Cost.** At such a node, which in a large cluster is most, the refusal of an unknown tenant or of another cluster's key takes 700 ms longer.
+  By reading, the growth takes a heartbeat for each hop, so a cut-off chain of four nodes or more, or one with the directory's old leader, may still refuse in its first second.

@@ -66,6 +66,7 @@ public final class FailureDetector {
     private boolean hadPeers;
     private long pausedNanos;
     private long changes;
+    private long hopsRoseAt;
     private boolean congestion;
     private boolean swamped;
     private boolean anyDiskFull;
@@ -79,6 +80,7 @@ public final class FailureDetector {
         pausedNanos = loop.platform.nanos() - viewedAwakeAt;
         heartbeatsStaleUntil = viewedAt;
         cutOffUntil = viewedAt;
+        hopsRoseAt = viewedAt;
         selfCheck = new SelfCheck(loop);
         clientAccess = new ClientAccess(loop.self());
         own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
@@ -221,6 +223,7 @@ public final class FailureDetector {
                 heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
+        hopsRoseAt = said.directoryHops() > own.directoryHops() ? loop.now() : hopsRoseAt;
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
             changes++;
             affected.markAllDue();
@@ -353,7 +356,14 @@ public final class FailureDetector {
     public boolean isInTouchSince(long nanos) {
         long heardSince = shardPeers.stream().filter(this::reachable).map(heard::get)
                 .filter(last -> last != null && last.at - nanos > 0).count();
-        return directoryHops() < Heartbeat.UNREACHABLE_HOPS && 2 * heardSince >= shardPeers.size();
+        // Nodes that are cut off together take each other for the way, which then grows longer with each heartbeat.
+        return directoryHops() < Heartbeat.UNREACHABLE_HOPS && 2 * heardSince >= shardPeers.size()
+                && (hasHeardDirectorysLeaderSince(nanos) || nanos - hopsRoseAt > loop.settings.failureNanos());
+    }
+
+    public boolean hasHeardDirectorysLeaderSince(long nanos) {
+        return directoryHops() == 0 || heard.values().stream()
+                .anyMatch(last -> last.heartbeat.directoryHops() == 0 && last.at - nanos > 0);
     }
 
     /** Whether this node has lately reached no peer at all. It lasts long enough for all to be heard again. */

@@ -52,6 +52,11 @@ public record Timeouts(long failure) {
         return failure / 3;
     }
 
+    /** The same at a node that hears the directory's leader only through others, who take time to notice its silence. */
+    public long relayedDirectoryWait() {
+        return failure * 3 / 2;
+    }
+
     /** A wait for the disk or for the loop that is longer than this means that work is queueing. */
     public long queueing() {
         return failure / 6;

@@ -132,7 +132,7 @@ public final class RequestHandler {
         }
         if (credential == null) {
             if (Directory.notBefore(request.key()) > version) {
-                retryAfterDirectorySync(request, reservation, sync, UNAUTHENTICATED, reply);
+                retryAfterDirectorySync(request, reservation, version, sync, UNAUTHENTICATED, reply);
             } else {
                 reply.accept(UNAUTHENTICATED);
             }
@@ -155,7 +155,7 @@ public final class RequestHandler {
             // names its tenants learns nothing from being sent on to their shards.
             reply.accept(new Reply.Failure(ErrorCode.MISROUTED, "this node serves no shard", 0, version));
         } else if (name != null && tenant == null) {
-            retryAfterDirectorySync(request, reservation, sync, FORBIDDEN, reply);
+            retryAfterDirectorySync(request, reservation, version, sync, FORBIDDEN, reply);
         } else {
             Reply immediate = enter(request, reservation, tenant, version, reply);
             if (immediate != null) {
@@ -190,7 +190,7 @@ public final class RequestHandler {
     }
 
     /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
-    private void retryAfterDirectorySync(Request request, Reservation reservation, Sync sync,
+    private void retryAfterDirectorySync(Request request, Reservation reservation, long version, Sync sync,
             Reply.Failure refusal,
             Consumer<Reply> reply) {
         if (sync != Sync.NOT_YET) {
@@ -208,7 +208,15 @@ public final class RequestHandler {
                     boolean current = set.failureDetector.isInTouchSince(asked) && !freshness.isBehindPeers();
                     handle(request, reservation, current ? Sync.CURRENT : Sync.IN_DOUBT, reply);
                 };
-                set.waits.until(asked + loop.timeouts.directoryWait(), again, again);
+                Runnable check = () -> {
+                    if (loop.directory.version() == version && set.failureDetector.isInTouchSince(asked)
+                            && !set.failureDetector.hasHeardDirectorysLeaderSince(asked)) {
+                        set.waits.until(asked + loop.timeouts.relayedDirectoryWait(), again, again);
+                    } else {
+                        again.run();
+                    }
+                };
+                set.waits.until(asked + loop.timeouts.directoryWait(), check, check);
             });
         }
     }

@@ -81,6 +81,31 @@ class CutOffTest {
         }
     }
 
+    /** Each hears the other, which is half of its peers, and for a while takes it for a way to the directory. */
+    @Test
+    void norDoesAPairThatSharesAShard() {
+        for (long after : new long[]{0, SECOND / 2, SECOND, 2 * SECOND}) {
+            Stage.play(1, Shape.plain(6, 3, 1), s -> {
+                s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
+                s.recover();
+                String token = s.commit().token();
+                s.run(3 * SECOND);
+                s.isolate(s.a, s.b);
+                AtomicReference<String> key = new AtomicReference<>();
+                s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
+                s.until("the key is issued", () -> key.get() != null);
+                s.run(after);
+                assertRefused(s.ask(s.a, new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token)),
+                        ErrorCode.BEHIND);
+                s.network.heal();
+                s.settle();
+                s.run(2 * SECOND);
+                String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
+                assertRefused(s.ask(s.a, new Request.Locate(foreign, Stage.TENANT)), ErrorCode.UNAUTHENTICATED);
+            });
+        }
+    }
+
     @Test
     void withTheDefaultGraceAMinorityAndAFrozenNodeStopWithinThirtySeconds() {
         Stage.play(1, Shape.plain(5, 5, 1), s -> {
