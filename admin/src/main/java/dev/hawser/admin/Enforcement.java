@@ -60,7 +60,7 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
         if (!together.isEmpty()) {
             return " It may still be " + participle + " by " + Names.nodes(mayIgnore) + ". Of those, "
                     + Names.nodes(together) + " can keep a shard serving without the others, for as long as they are"
-                    + " cut off. Start or reconnect them, and run this again.";
+                    + " cut off. Start or reconnect them, and run this again. Stop for good any that were removed.";
         }
         if (!mayIgnore.isEmpty()) {
             return " For up to 30 s it may still be " + participle + " by " + Names.nodes(mayIgnore) + ".";
