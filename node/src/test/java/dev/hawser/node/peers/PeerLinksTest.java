@@ -318,6 +318,10 @@ class PeerLinksTest {
             if (i < 100) {
                 socket.getOutputStream()
                         .write(i < 50 ? new byte[]{'G', 'E', 'T'} : new byte[]{22, 3, 3, 0, 4, 9, 0, 0, 0});
+            } else if (i == 500) {
+                // From here on the oldest are evicted, and garbage that had yet to be read would count as idle.
+                until("the garbage is read", () -> one.refusals.count(Refusal.NOT_TLS)
+                        + one.refusals.count(Refusal.BAD_HANDSHAKE) == 100);
             }
         }
         link(start(2), one);
