@@ -22,8 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Makes every call to a store end in time, and fail only with {@link StoreException}. Nothing can make a thread return from
- * a hung mount or a stalled TLS connection, so a {@link StandIn} makes the call, and is left behind if it is late. From then on
- * it touches none of its caller's buffers.
+ * a hung mount or a stalled TLS connection, so a {@link StandIn} makes the call, and is left behind if it is late or its caller is
+ * interrupted. From then on it touches none of its caller's buffers.
  */
 final class GuardedStore implements ObjectStore {
     /** A call has a millisecond more for so many bytes. */
@@ -167,6 +167,7 @@ final class GuardedStore implements ObjectStore {
             standIn.leaveBehind();
             if (givenUp instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
+                throw failure(verb, "it has not answered in time");
             }
             throw failure(verb, givenUp instanceof TimeoutException
                     ? "it has not answered in " + millis / 1000 + " s"

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.MemoryStore;
@@ -123,6 +124,20 @@ class GuardedStoreTest extends StoreContract {
         store.close();
         assertInstanceOf(StoreException.class, assertThrows(ExecutionException.class, read::get).getCause());
         fails(Kind.UNAVAILABLE, () -> store.list("", ""));
+    }
+
+    @Test
+    void anInterruptFreesTheCallerForItsNextCall() throws InterruptedException {
+        ObjectStore store = new GuardedStore(new Hanging(), LONG);
+        Thread caller = Thread.currentThread();
+        Thread interrupter = Thread.startVirtualThread(() -> {
+            hung.acquireUninterruptibly();
+            caller.interrupt();
+        });
+        fails(Kind.UNAVAILABLE, () -> store.get("x", 0, 1));
+        assertTrue(Thread.interrupted());
+        interrupter.join();
+        assertEquals(List.of(), store.list("", ""));
     }
 
     @Test

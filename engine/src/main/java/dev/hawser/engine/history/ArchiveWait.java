@@ -7,9 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deadline of one reader of the archive. No thread can be made to return from a store that hangs, so the loop gives
- * the reader up instead. It does so only while the reader is queued or inside a call to the store, and the reader then
- * gets no further: an append that has been refused must never go on to commit.
+ * The deadline of one reader of the archive. The loop gives the reader up only while that is queued or inside a call to the
+ * store, and the reader then gets no further: an append that has been refused must never go on to commit.
  */
 final class ArchiveWait {
     private static final String LATE = "a read of the archive has run out of time";
@@ -18,6 +17,8 @@ final class ArchiveWait {
     private @Nullable LongConsumer giveUp;
     /** When the reader's present call to the store began; null while it is queued. */
     private @Nullable Long calledAt;
+    private @Nullable Thread caller;
+    private boolean interrupted;
     private boolean waiting = true;
     private boolean overdue;
 
@@ -36,11 +37,20 @@ final class ArchiveWait {
         return LATE.equals(failure.getMessage());
     }
 
-    /** At the deadline. */
-    synchronized void expire() {
+    /** At the deadline. Returns when the call to the store that the reader is in began, or null if it is in none. */
+    synchronized @Nullable Long expire() {
         overdue = true;
         if (waiting && giveUp != null) {
             giveUp.accept(calledAt == null ? 0 : clock.getAsLong() - calledAt);
+        }
+        return calledAt;
+    }
+
+    /** After the deadline: frees the reader's thread, if that is still in its call. */
+    synchronized void leaveCall() {
+        if (caller != null) {
+            interrupted = true;
+            caller.interrupt();
         }
     }
 
@@ -73,6 +83,12 @@ final class ArchiveWait {
     private synchronized boolean setWaiting(boolean now) {
         waiting = now;
         calledAt = now ? clock.getAsLong() : null;
+        caller = now ? Thread.currentThread() : null;
+        if (interrupted) {
+            // Outside the call, it would close the next of the node's own files that this thread reads.
+            interrupted = false;
+            var _ = Thread.interrupted();
+        }
         return !overdue;
     }
 

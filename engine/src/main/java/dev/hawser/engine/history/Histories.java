@@ -87,9 +87,20 @@ public final class Histories {
         boolean queued = loop.platform.offloadArchive(payer,
                 () -> wait.run(() -> reader.accept(new History(this, wait))));
         if (queued) {
-            loop.post(() -> deadlines.until(loop.now() + loop.timeouts.archiveRead(), () -> {}, wait::expire));
+            loop.post(() -> deadlines.until(loop.now() + loop.timeouts.archiveRead(), () -> {}, () -> expire(wait)));
         }
         return queued;
+    }
+
+    /**
+     * A call that hangs would keep its thread from other readers long after the store is sound again. One that began late still
+     * gets a whole wait, or a hung store would be left with a call for every request.
+     */
+    private void expire(ArchiveWait wait) {
+        Long calledAt = wait.expire();
+        if (calledAt != null) {
+            deadlines.until(calledAt + loop.timeouts.archiveRead(), () -> {}, wait::leaveCall);
+        }
     }
 
     /**

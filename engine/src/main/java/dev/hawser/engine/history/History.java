@@ -242,7 +242,7 @@ public final class History implements StoreReads {
         return log;
     }
 
-    private Source source(int shard) {
+    Source source(int shard) {
         ArchiveWait own = wait;
         return own == null
                 ? NOTHING

@@ -2,37 +2,100 @@ package dev.hawser.engine.history;
 
 import static dev.hawser.engine.Fakes.fake;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.Trims;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class HistoriesTest {
-    private long now;
+    private volatile long now;
+
+    private Loop loop(Platform platform) {
+        Genesis genesis = Genesis.create(List.of(new NodeSpec(1, "z", "n:1", "n:2", "n:3")), 1,
+                AuthorityKey.first(SigningKey.generate(new SecureRandom()).publicKey(), new byte[0]), Id128.ZERO);
+        return new Loop(Settings.of(1, 600, 0, 64 << 20, 1), platform, new Directory(genesis),
+                fake(Store.class, (_, _, _) -> fake(Trims.class, (_, _, _) -> null)));
+    }
+
+    private void tickAt(long time, Histories histories) {
+        now = time;
+        histories.loop.startTurn();
+        histories.tick();
+        histories.loop.runDeferred();
+    }
 
     @Test
     void aReaderThatIsLateInThisNodesQueueSaysNothingOfTheStore() {
         Platform neverReads = fake(Platform.class,
                 (_, method, _) -> method.getName().equals("offloadArchive") ? (Object) true : (Object) now);
-        Store store = fake(Store.class, (_, _, _) -> fake(Trims.class, (_, _, _) -> null));
-        Loop loop = new Loop(Settings.of(1, 600, 0, 64 << 20, 1), neverReads, null, store);
+        Loop loop = loop(neverReads);
         Histories histories = new Histories(loop);
         AtomicBoolean refused = new AtomicBoolean();
 
         assertTrue(histories.fetch(Payer.OPERATORS, _ -> {}, () -> refused.set(true)));
         loop.runPosted();
-        now += 2 * loop.timeouts.archiveRead();
-        loop.startTurn();
-        histories.tick();
-        loop.runDeferred();
+        tickAt(2 * loop.timeouts.archiveRead(), histories);
         assertTrue(refused.get());
         histories.health.failed(ArchiveWait.late());
         assertEquals("", histories.health.trouble());
+    }
+
+    /** The reader leaves the queue just before its deadline. Like a real one, this store's call ends at an interrupt. */
+    @Test
+    void aCallThatHangsKeepsItsThreadForOneWaitAndNoLonger() throws Exception {
+        CompletableFuture<Runnable> queued = new CompletableFuture<>();
+        Semaphore hung = new Semaphore(0);
+        ObjectStore hanging = fake(ObjectStore.class, (_, _, _) -> {
+            hung.release();
+            while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+            }
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "left");
+        });
+        Histories histories = new Histories(loop(fake(Platform.class, (_, method, args) -> switch (method.getName()) {
+            case "offloadArchive" -> queued.complete((Runnable) args[1]);
+            case "archive" -> hanging;
+            default -> now;
+        })));
+        long wait = histories.loop.timeouts.archiveRead();
+        AtomicBoolean refused = new AtomicBoolean();
+        CompletableFuture<Boolean> endsInterrupted = new CompletableFuture<>();
+        assertTrue(histories.fetch(Payer.OPERATORS, history -> {
+            assertThrows(StoreException.class, () -> history.source(0).read(new ObjectId(1, 0), 0, 1));
+            endsInterrupted.complete(Thread.currentThread().isInterrupted());
+        }, () -> refused.set(true)));
+        histories.loop.runPosted();
+        now = wait - 1;
+        Thread reader = Thread.ofPlatform().daemon().start(queued.get());
+        hung.acquire();
+
+        tickAt(2 * wait - 2, histories);
+        assertTrue(refused.get());
+        assertFalse(reader.isInterrupted() || endsInterrupted.isDone());
+        tickAt(2 * wait - 1, histories);
+        assertFalse(endsInterrupted.get(30, TimeUnit.SECONDS));
     }
 }
