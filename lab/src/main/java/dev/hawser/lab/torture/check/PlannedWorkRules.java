@@ -69,13 +69,19 @@ final class PlannedWorkRules {
                 && append.call().failedWith(ErrorCode.OUTCOME_UNKNOWN);
     }
 
+    /** When the work's first phase began. Each ends as the next starts. */
+    private long began(Line.Planned phase) {
+        return planned.stream().filter(earlier -> earlier.start() < phase.start() && earlier.end() == phase.start())
+                .findFirst().map(this::began).orElse(phase.start());
+    }
+
     /**
      * A machine that is too small for the load may refuse some of it, unless it was the work that filled it. It may also
      * pause a leader until it is deposed, and then a node cannot tell an HTTPS caller what became of its append.
      */
     private boolean isShed(Call call, Line.Planned work) {
-        boolean wasFull = crowded.stream()
-                .anyMatch(time -> time.end() <= work.start() && time.end() > work.start() - BACKLOG_MICROS);
+        long began = began(work);
+        boolean wasFull = crowded.stream().anyMatch(time -> time.end() <= began && time.end() > began - BACKLOG_MICROS);
         return (call.failedWith(ErrorCode.OVERLOADED)
                 || (call.via() == Call.Via.HTTP && ((work.deposed() && call.failedWith(ErrorCode.OUTCOME_UNKNOWN))
                         || call.end() - call.start() >= FORWARDING_MICROS)))

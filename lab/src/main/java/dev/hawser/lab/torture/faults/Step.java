@@ -138,12 +138,12 @@ final class Step {
     }
 
     /** All that follows is work that must fail no call of the Java client, nor one over HTTPS at any member but these. */
-    void beginPlannedWork(List<Integer> butHttpsAt) throws InterruptedException {
+    void beginPlannedWork(List<Integer> butHttpsAt) {
         beginPhase(butHttpsAt, false);
     }
 
     /** The node is about to be cut off while it leads. */
-    void beginEviction(int node) throws InterruptedException {
+    void beginEviction(int node) {
         beginPhase(List.of(node), true);
     }
 
@@ -163,10 +163,7 @@ final class Step {
         }
     }
 
-    private void beginPhase(List<Integer> butHttpsAt, boolean evicting) throws InterruptedException {
-        if (alone && rig.hasFront()) {
-            rig.front().outlastHungCalls();
-        }
+    private void beginPhase(List<Integer> butHttpsAt, boolean evicting) {
         phases.add(new Phase(recorder.now(),
                 rig.members().stream().filter(node -> !butHttpsAt.contains(node)).collect(Collectors.toSet()),
                 evicting));

@@ -36,15 +36,12 @@ public final class S3Front implements Closeable {
     private static final String BUCKET = "/torture";
     private static final Duration LATENCY = Duration.ofMillis(150);
     private static final Duration TRICKLE = Duration.ofSeconds(5);
-    /** By the manual, a node has given up a read of a page by then. */
-    private static final Duration LONGEST_READ = Duration.ofSeconds(35);
 
     private final ObjectStore objects;
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
             0);
     private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private volatile Mood mood = Mood.SOUND;
-    private volatile long hungUntil = System.nanoTime();
 
     S3Front(ObjectStore objects) throws IOException {
         this.objects = objects;
@@ -61,16 +58,10 @@ public final class S3Front implements Closeable {
         mood = next;
     }
 
-    /** A call that hangs keeps one of its node's readers, so that fault lasts until the node must have given it up. */
-    public void outlastHungCalls() throws InterruptedException {
-        Thread.sleep(Duration.ofNanos(hungUntil - System.nanoTime()));
-    }
-
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             Thread.sleep(LATENCY);
             if (mood == Mood.HUNG) {
-                hungUntil = System.nanoTime() + LONGEST_READ.toNanos();
                 hang(exchange);
             } else if (mood == Mood.ODD && ThreadLocalRandom.current().nextBoolean()) {
                 answerOddly(exchange);
