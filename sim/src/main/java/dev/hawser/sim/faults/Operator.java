@@ -99,8 +99,11 @@ public final class Operator {
 
     /** As {@code cluster upgrade} does, with every member's consent. It is refused if a key or a member changes meanwhile. */
     public void raiseLevel() {
+        raiseLevel(Build.CURRENT.newestLevel());
+    }
+
+    public void raiseLevel(int level) {
         Id128 id = Id128.random(dice);
-        int level = Build.CURRENT.newestLevel();
         Hash statement = Change.RaiseLevel.digest(world.cluster(), id, level);
         List<Seal> consents = world.machines().stream().map(machine -> machine.signer().seal(statement)).toList();
         waiting++;

@@ -8,15 +8,18 @@ import static dev.hawser.sim.scenarios.Archiving.isFull;
 import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.objects;
 import static dev.hawser.sim.scenarios.Archiving.playArchived;
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
 import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
@@ -212,6 +215,22 @@ class LastCopiesTest {
             s.b.start();
             countsOnlyOnceMended(s, damaged, s.b);
             emptyAndWait(s, s.c);
+        });
+    }
+
+    /** No message of that level lets a leader ask what its members keep. */
+    @Test
+    void atLevelTwoMembersThatAreEmptiedInTurnLoseADamagedVolume() {
+        playKeeping(Build.SECOND_LEVEL, (s, archivist) -> {
+            archive(s, archivist, 20);
+            keepLittle(s, archivist, members(s));
+            String damaged = damageNextVolume(s, archivist);
+            long end = s.replica(s.a).log().archived().through();
+            assertTrue(members(s).stream().allMatch(member -> trimmed(member) < end));
+            members(s).forEach(member -> emptyAndWait(s, member));
+            KnownBug.shows("no copy is left",
+                    () -> assertTrue(members(s).stream().anyMatch(member -> trimmed(member) < end), "no copy is left"));
+            flipABit(s, damaged);
         });
     }
 
@@ -429,9 +448,10 @@ class LastCopiesTest {
         s.never(20 * SECOND, "it counts", () -> counts(s, emptied));
         commit(s, s.newAppend());
         assertTrue(members(s).stream().anyMatch(member -> waitsFor(s, member)));
-        objects(s).remove(damaged);
+        flipABit(s, damaged);
+        byte[] sound = objects(s).remove(damaged);
         s.within(30 * SECOND, "it counts", () -> counts(s, emptied));
-        assertTrue(objects(s).containsKey(damaged));
+        assertArrayEquals(sound, objects(s).get(damaged));
         s.run(2 * SECOND);
         assertFalse(members(s).stream().anyMatch(member -> waitsFor(s, member)));
     }

@@ -14,6 +14,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
@@ -127,20 +128,24 @@ final class Stage {
 
     /** In a cluster that an earlier release may still run in. */
     static void playAtFirstLevel(Consumer<Stage> script) {
-        play(PLAYS, Shape.plain(5, 5, 1), false, script);
+        play(PLAYS, Shape.plain(5, 5, 1), Build.FIRST_LEVEL, script);
+    }
+
+    static void playAtLevel(int level, Shape shape, Consumer<Stage> script) {
+        play(PLAYS, shape, level, script);
     }
 
     /** Plays it with several seeds. With {@code -Dtrace=true} it prints all that happens, and {@code -Dplays=N} tries more. */
     static void play(int plays, Shape shape, Consumer<Stage> script) {
-        play(plays, shape, true, script);
+        play(plays, shape, Build.CURRENT.newestLevel(), script);
     }
 
-    private static void play(int plays, Shape shape, boolean raisesLevel, Consumer<Stage> script) {
+    private static void play(int plays, Shape shape, int level, Consumer<Stage> script) {
         int played = 0;
         for (int seed = 1; seed <= MAX_SEEDS && played < plays; seed++) {
             World world = new World(new Dice(seed), shape, Boolean.getBoolean("trace") ? System.out::println : null);
             Simulation.Result result = Simulation.judge(seed, world,
-                    () -> new Stage(world).perform(raisesLevel, script));
+                    () -> new Stage(world).perform(level, script));
             if (result.failure() == null) {
                 played++;
             } else if (!(result.failure() instanceof OffScript)) {
@@ -151,10 +156,10 @@ final class Stage {
         assertEquals(plays, played, "seeds that followed the script");
     }
 
-    private void perform(boolean raisesLevel, Consumer<Stage> script) {
+    private void perform(int level, Consumer<Stage> script) {
         nodes.forEach(Machine::start);
-        if (raisesLevel) {
-            operator.raiseLevel();
+        if (level > Build.FIRST_LEVEL) {
+            operator.raiseLevel(level);
         }
         operator.createTenant(TENANT, 1, issued -> key = issued);
         until("the tenant exists", () -> key != null && world.history.directory().newestPendingHead() == null);
