@@ -18,5 +18,8 @@
 - **Cost.** The second of three members to lose the log within the days that nodes keep it, or the third of five, counts only after that log has been read back. That can take hours, or as long as the store is down or the damage stays.
   If a far-behind member is needed for commits, and its leader has since restarted or started from a base, the shard takes no writes until that member has read back its own log.
   A node forgets at a restart what it read for its trims, so soon after restarts even the first may wait for the few volumes by which the members' trims differ. Any offer to a voter, and any archived shard's move, takes a round of questions more.
-  Two messages of level 3 were changed before their release. Below level 3 the loss remains.
+  Two messages of level 3 were changed before their release.
+- **Below level 3 the loss remains** (`atLevelTwoMembersThatAreEmptiedInTurnLoseADamagedVolume`, which is expected to fail). Only the member that keeps the volume can find the damage in time, and no message of level 2 asks it to, or says what it keeps.
+  Until the rise, any member or leader may run the earlier release, which cannot read a new message, and which offers and takes a base unasked. No change to this release can stop those.
+  A leader of this release could read back all of the archive before each offer, or make none. That would protect only the shards that it leads, and keep every emptied member out for hours during an upgrade. It was not built.
 - **What the tests uncovered.** A reader kept a window of a damaged object, and so failed once more after the object was mended. It now fetches again (`PageReader`).

@@ -121,4 +121,22 @@ It then read the changes from `6cbba67b` to `c8a19e79`. None had to be made stri
 | `SlowLinkTest`, a short read | It goes to the silent node, and asserts that. | Stricter: it had passed without its fix. |
 | `BusyDirectoryTest`, `Samples`, `Liar`, five planted bugs | Shared set-ups, renamed messages, moved code | The same assertions and faults |
 
-Nobody else has checked that model's own changes: the first table's three, torture's [phases of planned work](t1-planned-work.md), and its [wait after `hung-store`](torture-errors-with-s3.md).
+## A fourth check, by another model
+
+It read the third checker's own changes (`3ead1fc1`, `ecde45d3`, `4e56eb8b`), `502a04b3`, and the test that replaced the known bug of emptied members.
+
+| Test | Had become | Now |
+|---|---|---|
+| Torture, after `hung-store` | Planned work waited 35 s. No answer was wrong meanwhile, and no promise says how soon reads work after an outage. But it hid [a fault of the node](torture-errors-with-s3.md), by a change of the test's timing. | The node is mended, and the wait is gone. |
+| Torture's phases of planned work | A machine counted as full beforehand if it was so before the phase. So work that filled it was excused from its second phase on. | Only if it was so before the first. A case in `CheckerTest` |
+| `LastCopiesTest.membersThatAreEmptiedInTurnKeepADamagedVolume` | The known bug asked for a copy. With the checks ended, any object of the volume's name passed for one. | It must have the sound volume's bytes. |
+
+| As strict, or stricter | Why |
+|---|---|
+| `RecordWriter.rebase`, `OnlyArchivedIsTrimmed`, `RestoreAudit` | Each accepts a subset of what it did. `Trimmer.trimmedAfter` keeps to the new invariant. |
+| `TrimTest`'s renewed bases | It skips only those that the invariant now forbids. |
+| Torture's HTTPS during `evict`, `retire`, `add` and `repair` | Every call that was judged still is, and more. |
+| `ClusterDiagnosisTest`, `ArchiveSummaryTest` | A new signature and a shared set-up, with the same assertions |
+| `LastCopiesTest.aNeededMemberThatIsBehindANewLeadersTrimWaitsOutAnOutage` | It is new, excuses one wait, and requires a base and a commit once the store is back. |
+
+Nobody else has checked the first table's three changes.
