@@ -138,5 +138,6 @@ It read the third checker's own changes (`3ead1fc1`, `ecde45d3`, `4e56eb8b`), `5
 | Torture's HTTPS during `evict`, `retire`, `add` and `repair` | Every call that was judged still is, and more. |
 | `ClusterDiagnosisTest`, `ArchiveSummaryTest` | A new signature and a shared set-up, with the same assertions |
 | `LastCopiesTest.aNeededMemberThatIsBehindANewLeadersTrimWaitsOutAnOutage` | It is new, excuses one wait, and requires a base and a commit once the store is back. |
+| `PeerLinksTest.garbageAndIdleConnectionsDoNotLockOutAPeer` (`33e726a8`) | Its assertions are the same, and the peer still links after 600 idle connections, which must have overflowed the port. Only the race between reading and evicting is gone. |
 
 Nobody else has checked the first table's three changes.
