@@ -17,7 +17,8 @@
 - **Found by.** A model tester, whose part was access and keys. Reading had predicted it.
 - **How it showed.** For 2 s after the cut, both gave 401 to a new tenant's key.
 - **Cause.** Each heard half of its peers, and took the other for a way to the directory until their distance had counted up to 32 hops.
-- **Fix.** A node that has not just heard the directory's leader, and has had no news, waits 900 ms and not 200, by when the silence shows. It refuses only if its distance has not grown.
+- **Fix.** A node that has not just heard the directory's leader, and has had no news, waits 500 ms and not 200, by when the silence shows. It refuses only if its distance has not grown.
+- **A regression.** The first fix waited 900 ms, but clients give a node up after 700. On 40 nodes a model tester's calls for unknown tenants then ran to their deadline.
 - **Test.** `CutOffTest.norDoesAPairThatSharesAShard`.
-- **Cost.** At such a node, which in a large cluster is most, the refusal of an unknown tenant or of another cluster's key takes 700 ms longer.
+- **Cost.** At such a node, which in a large cluster is most, the refusal of an unknown tenant or of another cluster's key takes 300 ms longer.
   By reading, the growth takes a heartbeat for each hop, so a cut-off chain of four nodes or more, or one with the directory's old leader, may still refuse in its first second.

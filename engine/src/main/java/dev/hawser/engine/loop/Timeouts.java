@@ -1,6 +1,7 @@
 package dev.hawser.engine.loop;
 
 import dev.hawser.consensus.Timing;
+import java.util.concurrent.TimeUnit;
 
 /** The engine's timers, in nanoseconds, all derived from the failure timeout. A replica's own are in {@link Timing}. */
 public record Timeouts(long failure) {
@@ -52,9 +53,12 @@ public record Timeouts(long failure) {
         return failure / 3;
     }
 
-    /** The same at a node that hears the directory's leader only through others, who take time to notice its silence. */
+    /**
+     * The same at a node that hears the directory's leader only through others, who take time to notice its silence. Clients
+     * drop a refusal that takes 700 ms.
+     */
     public long relayedDirectoryWait() {
-        return failure * 3 / 2;
+        return Math.max(directoryWait(), Math.min(failure * 5 / 6, TimeUnit.MILLISECONDS.toNanos(500)));
     }
 
     /** A wait for the disk or for the loop that is longer than this means that work is queueing. */

@@ -101,7 +101,9 @@ class CutOffTest {
                 s.settle();
                 s.run(2 * SECOND);
                 String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
+                long asked = s.world.scheduler.now();
                 assertRefused(s.ask(s.a, new Request.Locate(foreign, Stage.TENANT)), ErrorCode.UNAUTHENTICATED);
+                assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
             });
         }
     }
