@@ -324,3 +324,21 @@ Six nodes ran beside the planted bugs, but for the last run. No rule of safety w
 | 20270302, twice, the second time with logging added | Rotations | Two such appends each time |
 | 20270302, with the fix | Seven rotations | Three such appends in the first, beside elections, and none later. **It failed on progress in the first:** the Java client gave up on two appends after 10 s. Calls were that slow before the key changed, the nodes logged that they kept being paused, and four other runs had the same cores. |
 | 20270302 at 796de971, with the cores to itself | Ten rotations, and a put-back | Passed. All 64,304 calls beside them were answered. |
+
+### The known bugs' scripts, and new testers
+
+All of these were run by models, on a shared machine.
+
+At 6cbba67b all 103 scripts of the known bugs had the right outcome, and 23 of 24 variants. The other is [an idle client that knows no address](bugs/h4-idle-client-loses-the-cluster.md).
+Six scripts needed a step, since a command now rightly refuses or asks for more.
+
+| Build | Record | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 6cbba67b | 6, 7 and 35 nodes, with delay, loss, one-way cuts and clocks that jump | 428,854 | 170 | 0 |
+| 6cbba67b | The Java client of this build and of b6150dae | 225,905 | 28 | 0 |
+| 6cbba67b | Operators' commands, restores and small disks | 176,551 | 60 | 0 |
+| c26f76e9 | With an archive, once mixed with b6150dae | 194,981 | 43 | 0 |
+| c26f76e9, 5a3f7c16 | Competing signups, revocations and freezes | 26,384 | 33 | 2, both [a new key called unknown](bugs/l20-new-key-refused-by-a-cut-off-node.md#two-nodes-that-were-cut-off-together) |
+| 5a3f7c16 | Small disks | 113,839 | 24 | 0, once the rig no longer took two of three nodes for a minority, which had given 74 |
+
+The testers' other finds came from reading the code, and then trying that case.

@@ -21,4 +21,5 @@
 - **A regression.** The first fix waited 900 ms, but clients give a node up after 700. On 40 nodes a model tester's calls for unknown tenants then ran to their deadline.
 - **Test.** `CutOffTest.norDoesAPairThatSharesAShard`.
 - **Cost.** At such a node, which in a large cluster is most, the refusal of an unknown tenant or of another cluster's key takes 300 ms longer.
-  By reading, the growth takes a heartbeat for each hop, so a cut-off chain of four nodes or more, or one with the directory's old leader, may still refuse in its first second.
+- **Still open.** A node that hears of the cut later than that, over a slow link or a chain of peers, still refuses in its first second (`aNodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut`, expected to fail).
+  A longer wait is the regression above. A full fix needs a sign of the leader's life that peers relay, which is a new field in heartbeats.

@@ -18,6 +18,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.nio.ByteBuffer;
+import dev.hawser.testkit.KnownBug;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -106,6 +107,25 @@ class CutOffTest {
                 assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
             });
         }
+    }
+
+    /** A hears of the directory only through B, and so late that it has refused before it learns that B is cut off. */
+    @Test
+    void aNodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut() {
+        Stage.play(1, Shape.plain(6, 3, 1), s -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
+            s.recover();
+            String token = s.commit().token();
+            s.network.partition(List.of(s.a), s.allBut(s.a, s.b));
+            s.network.lag(s.b, s.a, 500 * MILLI);
+            s.run(5 * SECOND);
+            s.isolate(s.a, s.b);
+            AtomicReference<String> key = new AtomicReference<>();
+            s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
+            s.until("the key is issued", () -> key.get() != null);
+            Reply reply = s.ask(s.a, new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token));
+            KnownBug.shows("UNAUTHENTICATED", () -> assertRefused(reply, ErrorCode.BEHIND));
+        });
     }
 
     @Test
