@@ -340,5 +340,6 @@ Six scripts needed a step, since a command now rightly refuses or asks for more.
 | c26f76e9 | With an archive, once mixed with b6150dae | 194,981 | 43 | 0 |
 | c26f76e9, 5a3f7c16 | Competing signups, revocations and freezes | 26,384 | 33 | 2, both [a new key called unknown](bugs/l20-new-key-refused-by-a-cut-off-node.md#two-nodes-that-were-cut-off-together) |
 | 5a3f7c16 | Small disks | 113,839 | 24 | 0, once the rig no longer took two of three nodes for a minority, which had given 74 |
+| 21be53aa | With a folder, with S3 at 100 ms, and with small disks | 646,688 | 108 | 0. One run, on overloaded cores, had a stall of 48 s that was not traced. |
 
 The testers' other finds came from reading the code, and then trying that case.

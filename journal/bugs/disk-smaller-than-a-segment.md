@@ -6,4 +6,4 @@
 - **Fix.** A new segment takes at most a quarter of the free space, but at least 16 MiB.
 - **Test.** `TrimTest.aDiskThatIsSmallerThanASegmentDoesNotFill`.
 - **Cost.** One look at the free space for each segment, and smaller files on a disk with under 512 MiB free.
-- **Left.** A disk must still hold three reserves and two small segments. If another program fills it, the open segment is not given back.
+- **Left.** A disk must still hold three reserves and two small segments. In a model tester's runs one of 90 MiB stayed full, since it can never have twice the reserve free, and one of 140 MiB recovered. If another program fills it, the open segment is not given back.
