@@ -205,6 +205,16 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public Runnable interrupter() {
+        return Thread.currentThread()::interrupt;
+    }
+
+    @Override
+    public void clearInterrupt() {
+        var _ = Thread.interrupted();
+    }
+
+    @Override
     public boolean offloadArchive(Payer payer, Runnable task) {
         return parts.threads().offerArchiveRead(payer, task);
     }

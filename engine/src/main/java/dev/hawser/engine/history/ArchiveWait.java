@@ -1,8 +1,8 @@
 package dev.hawser.engine.history;
 
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.loop.Platform;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveWait {
     private static final String LATE = "a read of the archive has run out of time";
 
-    private final LongSupplier clock;
+    private final Platform platform;
     private @Nullable LongConsumer giveUp;
     /** When the reader's present call to the store began; null while it is queued. */
     private @Nullable Long calledAt;
-    private @Nullable Thread caller;
+    private @Nullable Runnable interrupter;
     private boolean interrupted;
     private boolean waiting = true;
     private boolean overdue;
 
     /** @param giveUp hears how long the reader has been in its present call to the store */
-    ArchiveWait(LongSupplier clock, LongConsumer giveUp) {
-        this.clock = clock;
+    ArchiveWait(Platform platform, LongConsumer giveUp) {
+        this.platform = platform;
         this.giveUp = giveUp;
     }
 
@@ -41,16 +41,16 @@ final class ArchiveWait {
     synchronized @Nullable Long expire() {
         overdue = true;
         if (waiting && giveUp != null) {
-            giveUp.accept(calledAt == null ? 0 : clock.getAsLong() - calledAt);
+            giveUp.accept(calledAt == null ? 0 : platform.nanos() - calledAt);
         }
         return calledAt;
     }
 
     /** After the deadline: frees the reader's thread, if that is still in its call. */
     synchronized void leaveCall() {
-        if (caller != null) {
+        if (interrupter != null) {
             interrupted = true;
-            caller.interrupt();
+            interrupter.run();
         }
     }
 
@@ -82,12 +82,12 @@ final class ArchiveWait {
     /** Returns whether there is still time. */
     private synchronized boolean setWaiting(boolean now) {
         waiting = now;
-        calledAt = now ? clock.getAsLong() : null;
-        caller = now ? Thread.currentThread() : null;
+        calledAt = now ? platform.nanos() : null;
+        interrupter = now ? platform.interrupter() : null;
         if (interrupted) {
             // Outside the call, it would close the next of the node's own files that this thread reads.
             interrupted = false;
-            var _ = Thread.interrupted();
+            platform.clearInterrupt();
         }
         return !overdue;
     }

@@ -77,7 +77,7 @@ public final class Histories {
      *     {@link StoreException} from the call that it is in.
      */
     public boolean fetch(Payer payer, Consumer<History> reader, Runnable overdue) {
-        ArchiveWait wait = new ArchiveWait(loop.platform::nanos, nanosInCall -> {
+        ArchiveWait wait = new ArchiveWait(loop.platform, nanosInCall -> {
             if (nanosInCall >= loop.timeouts.archiveRead() / 2) {
                 health.failed(new StoreException(StoreException.Kind.UNAVAILABLE,
                         "the archive has not answered a read in time"));

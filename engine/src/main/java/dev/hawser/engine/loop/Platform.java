@@ -53,6 +53,14 @@ public interface Platform {
     /** Makes a task of {@link #offloadArchive(Runnable)} wait. */
     void sleep(long nanos);
 
+    /** Returns what ends the calling thread's wait for the store. A platform whose tasks never wait needs none. */
+    default Runnable interrupter() {
+        return () -> {};
+    }
+
+    /** Forgets that the calling thread's {@link #interrupter} has run. */
+    default void clearInterrupt() {}
+
     /** Runs a client's read of the archive, on other such threads. Returns false if the payer has too many waiting. */
     boolean offloadArchive(Payer payer, Runnable task);
 

@@ -1,9 +1,11 @@
 package dev.hawser.engine.history;
 
+import static dev.hawser.engine.Fakes.fake;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.loop.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +15,9 @@ class ArchiveWaitTest {
     private final List<String> seen = new ArrayList<>();
     private long now;
     private long nanosInCall = -1;
-    private final ArchiveWait wait = new ArchiveWait(() -> now, nanos -> {
+    private final Platform platform = fake(Platform.class,
+            (_, method, _) -> method.getName().equals("nanos") ? (Object) now : null);
+    private final ArchiveWait wait = new ArchiveWait(platform, nanos -> {
         nanosInCall = nanos;
         seen.add("given up");
     });

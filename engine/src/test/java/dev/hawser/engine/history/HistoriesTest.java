@@ -78,6 +78,8 @@ class HistoriesTest {
         Histories histories = new Histories(loop(fake(Platform.class, (_, method, args) -> switch (method.getName()) {
             case "offloadArchive" -> queued.complete((Runnable) args[1]);
             case "archive" -> hanging;
+            case "interrupter" -> (Runnable) Thread.currentThread()::interrupt;
+            case "clearInterrupt" -> Thread.interrupted();
             default -> now;
         })));
         long wait = histories.loop.timeouts.archiveRead();
