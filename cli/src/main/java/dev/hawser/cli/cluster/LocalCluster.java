@@ -7,12 +7,14 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,6 +173,12 @@ public final class LocalCluster implements AutoCloseable {
     public void up(Consumer<String> progress) throws IOException, InterruptedException {
         start(ids(), progress);
         awaitWritable(Duration.ofSeconds(90 + nodes().size() / 2), progress);
+        if (nodes().stream()
+                .allMatch(node -> Files.exists(new Bundle(node.config().resolveSibling("")).firstOrder()))) {
+            try (HawserClient client = connect()) {
+                Readiness.awaitFirstOrder(client, progress);
+            }
+        }
     }
 
     public void awaitWritable(Duration limit, Consumer<String> progress) throws IOException, InterruptedException {

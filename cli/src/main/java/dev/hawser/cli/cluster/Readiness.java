@@ -5,6 +5,7 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Build;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,6 +33,12 @@ public final class Readiness {
             Consumer<String> progress) throws IOException, InterruptedException {
         await(client, limit, progress, Readiness::unwritable);
         poll(client, GRACE, progress, status -> behind(status, running));
+    }
+
+    /** A new cluster raises its own level, a moment after it first takes writes. */
+    static void awaitFirstOrder(HawserClient client, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        poll(client, GRACE, progress, status -> status.level() == Build.FIRST_LEVEL ? "waiting for level 2" : null);
     }
 
     static @Nullable String unwritable(ClusterStatus status) {
