@@ -52,7 +52,7 @@ public final class Rehearsal {
                     nodes.add(Node.start(NodeConfig.load(node.config()), threads));
                 }
                 try (HawserClient client = cluster.connect()) {
-                    Readiness.awaitWritable(client, cluster.ids(), Duration.ofSeconds(30), _ -> {});
+                    Readiness.awaitWritable(client, cluster.ids(), true, Duration.ofSeconds(30), _ -> {});
                 }
                 rehearse(new InProcess(cluster.adminProfile()), dir.resolve("receipt").toString());
                 rehearseMoves(cluster);

@@ -173,18 +173,15 @@ public final class LocalCluster implements AutoCloseable {
     public void up(Consumer<String> progress) throws IOException, InterruptedException {
         start(ids(), progress);
         awaitWritable(Duration.ofSeconds(90 + nodes().size() / 2), progress);
-        if (nodes().stream()
-                .allMatch(node -> Files.exists(new Bundle(node.config().resolveSibling("")).firstOrder()))) {
-            try (HawserClient client = connect()) {
-                Readiness.awaitFirstOrder(client, progress);
-            }
-        }
     }
 
     public void awaitWritable(Duration limit, Consumer<String> progress) throws IOException, InterruptedException {
         List<Integer> running = running();
+        // Only the directory's members are given them.
+        boolean hasFirstOrders = nodes().stream()
+                .anyMatch(node -> Files.exists(new Bundle(node.config().resolveSibling("")).firstOrder()));
         try (HawserClient client = connect()) {
-            Readiness.awaitWritable(client, running, limit, awaited -> {
+            Readiness.awaitWritable(client, running, hasFirstOrders, limit, awaited -> {
                 running.forEach(this::requireAlive);
                 progress.accept(awaited);
             });

@@ -28,17 +28,16 @@ public final class Readiness {
 
     private Readiness() {}
 
-    /** Returns once every shard takes writes. {@code running} gives the nodes that should be answering. */
-    public static void awaitWritable(HawserClient client, Collection<Integer> running, Duration limit,
-            Consumer<String> progress) throws IOException, InterruptedException {
+    /**
+     * Returns once every shard takes writes. {@code running} gives the nodes that should be answering. A cluster that has its
+     * founder's orders raises its own level a moment after it first takes writes, and is given time for that too.
+     */
+    public static void awaitWritable(HawserClient client, Collection<Integer> running, boolean hasFirstOrders,
+            Duration limit, Consumer<String> progress) throws IOException, InterruptedException {
         await(client, limit, progress, Readiness::unwritable);
-        poll(client, GRACE, progress, status -> behind(status, running));
-    }
-
-    /** A new cluster raises its own level, a moment after it first takes writes. */
-    static void awaitFirstOrder(HawserClient client, Consumer<String> progress)
-            throws IOException, InterruptedException {
-        poll(client, GRACE, progress, status -> status.level() == Build.FIRST_LEVEL ? "waiting for level 2" : null);
+        poll(client, GRACE, progress, status -> hasFirstOrders && status.level() == Build.FIRST_LEVEL
+                ? "waiting for the cluster to raise its level"
+                : behind(status, running));
     }
 
     static @Nullable String unwritable(ClusterStatus status) {
