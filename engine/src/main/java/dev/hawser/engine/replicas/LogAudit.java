@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * That is no news against it, so it goes on answering meanwhile.
  */
 final class LogAudit {
-    /** Among congested nodes sound replicas wait too, and their questions would add to the load. */
-    private static final int CONGESTED_WAITS = 5;
     private static final long PROVEN_NANOS = TimeUnit.MINUTES.toNanos(1);
     /** A claimant that is no node. */
     private static final int LEADERS_COMMIT = 0;
@@ -68,21 +66,18 @@ final class LogAudit {
     private final ShardSet set;
     private final Loop loop;
     private final RaftLog log;
+    private final Standstill standstill;
     /** The nodes as they were at the last review, for their key floors. */
     private List<NodeEntry> reviewed;
     private @Nullable Doubt doubt;
     private @Nullable Proven proven;
-    /** Its commit, and when it was first and last seen waiting with that. */
-    private long stuckAt = -1;
-    private long stuckSince;
-    private long stuckUntil;
-    private boolean stuckIsDoubted;
 
     LogAudit(HostedShard shard, ShardSet set) {
         this.shard = shard;
         this.set = set;
         loop = set.loop;
         log = shard.replica.log();
+        standstill = new Standstill(loop, set.failureDetector);
         reviewed = log.last().index() == 0 ? loop.directory.topology().nodes() : List.of();
     }
 
@@ -128,17 +123,8 @@ final class LogAudit {
      * goes on and it commits nothing, its log is doubted, once for each commit at which it stays.
      */
     void onWaiting() {
-        long now = loop.now();
-        if (stuckAt != log.committed().index() || now - stuckUntil > 2 * loop.timeouts.stragglers()) {
-            stuckAt = log.committed().index();
-            stuckSince = now;
-            stuckIsDoubted = false;
-        }
-        stuckUntil = now;
-        if (doubt == null && !stuckIsDoubted && log.last().index() > 0
-                && now - stuckSince > loop.timeouts.stragglers()
-                        * (set.failureDetector.congestion() ? CONGESTED_WAITS : 1)) {
-            stuckIsDoubted = true;
+        standstill.seenAt(log.committed().index());
+        if (doubt == null && log.last().index() > 0 && standstill.takeIfLong()) {
             open(false);
         }
     }
@@ -152,10 +138,11 @@ final class LogAudit {
 
     /** Runs a request now, unless an audit has just begun: that usually ends sooner than a retry elsewhere would. */
     void afterwards(Runnable request) {
-        if (doubt == null || !doubt.ofRetirement || loop.now() - doubt.since > loop.timeouts.request()) {
+        Doubt open = barsAnswers() ? doubt : null;
+        if (open == null || loop.now() - open.since > loop.timeouts.request()) {
             request.run();
         } else {
-            doubt.requests.add(set.waits.until(doubt.since + loop.timeouts.request(), request, request));
+            open.requests.add(set.waits.until(open.since + loop.timeouts.request(), request, request));
         }
     }
 
