@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private int bodySize;
     /** Of the request that is being read or served. */
     private Reservation reservation;
+    /** Whether the call that is being served ends when its caller has gone, and so is owed no reply then. */
+    private AtomicBoolean endsWithCaller = new AtomicBoolean();
     private boolean known;
     private long deadline;
     private @Nullable Future<?> watchdog;
@@ -108,6 +112,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext ignored, Object event) {
+        context.fireUserEventTriggered(event);
+        if (event instanceof SslCloseCompletionEvent) {
+            close();
+        }
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
         // Failed handshakes and resets: anyone can cause them, so they are not logged.
         close();
@@ -136,12 +148,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean owesReply() {
-        return phase == Phase.SERVING || !waiting.isEmpty();
+        return (phase == Phase.SERVING && !endsWithCaller.get()) || !waiting.isEmpty();
     }
 
-    /** From any thread. A caller that has closed only its half cannot be told from one that has gone. */
-    private boolean isAwaited() {
-        return context.channel().isOpen() && !halfClose.inputEnded.isDone();
+    /**
+     * From any thread. A caller that has closed only its half cannot be told from one that has gone, and one that closes TLS
+     * and keeps its socket is seen only once TLS may read that. So a call that asks gives up its claim to a reply.
+     */
+    private boolean isAwaited(AtomicBoolean hasAsked) {
+        boolean awaited = context.channel().isOpen() && !halfClose.inputEnded.isDone();
+        if (awaited && !hasAsked.getAndSet(true)) {
+            context.executor().execute(halfClose::review);
+        }
+        return awaited;
     }
 
     private void accept(HttpObject part) {
@@ -222,7 +241,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         body = EMPTY;
         bodySize = 0;
         Payer payer = reservation.payer();
-        var _ = api.serve(request, whole, context.executor(), this::isAwaited, reservation)
+        AtomicBoolean hasAsked = new AtomicBoolean();
+        endsWithCaller = hasAsked;
+        var _ = api.serve(request, whole, context.executor(), () -> isAwaited(hasAsked), reservation)
                 .thenAccept(response -> respondWhenDue(payer, request, response.withoutBody(), join(response.body())));
     }
 
@@ -251,6 +272,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 reservation.close();
             });
             stream(request, response, content, rest);
+            endsWithCaller.set(true);
+            halfClose.review();
             var _ = halfClose.inputEnded.thenRun(this::close);
             return;
         }

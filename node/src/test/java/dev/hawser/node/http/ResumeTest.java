@@ -14,7 +14,10 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.directory.records.Access;
 import dev.hawser.node.http.HttpCluster.Answer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -24,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
@@ -31,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader that resumes never skips, goes back or gives up without being told. */
 @Timeout(180)
@@ -112,6 +118,32 @@ class ResumeTest {
         assertEquals(8, pages.split("served_by", -1).length - 1);
         assertTrue(halfClosed("GET /v1/tenants/half/feed" + head + "Accept: text/event-stream\r\n\r\n")
                 .startsWith("HTTP/1.1 200"));
+    }
+
+    /** So Python's asyncio closes. The node could take the open socket for a caller that still waits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"GET /v1/tenants/T/feed", "POST /v1/tenants/T/groups/g/next?wait=30"})
+    void aCallerThatClosesTlsAndKeepsItsSocketEndsItsWait(String call) throws IOException {
+        String tenant = "closing-" + call.length();
+        String request = call.replace("/T/", "/" + tenant + "/") + " HTTP/1.1\r\nAuthorization: Bearer "
+                + cluster.tenant(tenant, 1) + "\r\nAccept: text/event-stream\r\n\r\n";
+        URI node = cluster.request(1, "", "/").build().uri();
+        try (Socket tcp = new Socket(node.getHost(), node.getPort()) {
+            @Override
+            public void shutdownOutput() {}
+        };
+                SSLSocket tls = (SSLSocket) cluster.http.sslContext().getSocketFactory().createSocket(tcp,
+                        node.getHost(),
+                        node.getPort(), false)) {
+            tls.startHandshake();
+            tls.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            tls.shutdownOutput();
+            tls.setSoTimeout(40_000);
+            // Up to the first sign of a wait that went on: a stream's comment when it is idle, or a group's reply.
+            assertEquals(Optional.empty(), new BufferedReader(
+                    new InputStreamReader(tls.getInputStream(), StandardCharsets.US_ASCII)).lines()
+                    .filter(line -> line.startsWith(": idle") || line.startsWith("content-length")).findFirst());
+        }
     }
 
     /** All that the node sends until it closes. */
