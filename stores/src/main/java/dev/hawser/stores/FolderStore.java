@@ -6,6 +6,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.files.Syncs;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -85,7 +86,10 @@ public final class FolderStore implements ObjectStore {
             try {
                 copy(content, partial);
                 handOver(partial);
-                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+                // The copy may have hung for hours, and a move replaces.
+                if (!Files.exists(file)) {
+                    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+                }
             } finally {
                 Files.deleteIfExists(partial);
             }
@@ -156,12 +160,29 @@ public final class FolderStore implements ObjectStore {
     @Override
     public InputStream open(String name, long offset) {
         try {
-            return Channels.newInputStream(FileChannel.open(path(name)).position(offset));
+            return new Reading(Channels.newInputStream(FileChannel.open(path(name)).position(offset)));
         } catch (NoSuchFileException e) {
             requireMounted();
             throw StoreException.missing(name);
         } catch (IOException e) {
             throw failure("read " + name + " from", e);
+        }
+    }
+
+    /** Closes only between reads. A channel that is closed under a hung read queues 20 signals a second, for as long as it hangs. */
+    private static final class Reading extends FilterInputStream {
+        Reading(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public synchronized int read(byte[] into, int from, int length) throws IOException {
+            return in.read(into, from, length);
+        }
+
+        @Override
+        public synchronized void close() throws IOException {
+            in.close();
         }
     }
 

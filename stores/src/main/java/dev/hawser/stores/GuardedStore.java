@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Makes every call to a store end in time, and fail only with {@link StoreException}. Nothing can make a thread return from
  * a hung mount or a stalled TLS connection, so a {@link StandIn} makes the call, and is left behind if it is late or its caller is
  * interrupted. From then on it touches none of its caller's buffers.
+ *
+ * <p>A stand-in is never interrupted: whoever interrupts a thread in a file's channel waits until that thread's call returns.
  */
 final class GuardedStore implements ObjectStore {
     /** A call has a millisecond more for so many bytes. */
@@ -141,7 +143,7 @@ final class GuardedStore implements ObjectStore {
         }
     }
 
-    private <T> T call(String verb, long bytes, Callable<T> work) {
+    <T> T call(String verb, long bytes, Callable<T> work) {
         boolean isTrial = admit(verb);
         long millis = patience.toMillis() + bytes / LEAST_BYTES_PER_MILLI;
         StandIn standIn = StandIn.ofThisThread();
@@ -163,7 +165,7 @@ final class GuardedStore implements ObjectStore {
         } catch (ExecutionException thrown) {
             throw contained(verb, Objects.requireNonNull(thrown.getCause()));
         } catch (TimeoutException | CancellationException | InterruptedException givenUp) {
-            call.cancel(true);
+            call.cancel(false);
             standIn.leaveBehind();
             if (givenUp instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
@@ -206,7 +208,7 @@ final class GuardedStore implements ObjectStore {
     @Override
     public void close() {
         closed = true;
-        calls.forEach(call -> call.cancel(true));
+        calls.forEach(call -> call.cancel(false));
         store.close();
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,6 +79,10 @@ public final class Stores {
      * @param keys asked only by a bucket
      */
     public static ObjectStore open(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
+        return guarded(location, cluster, keys);
+    }
+
+    private static GuardedStore guarded(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
         return new GuardedStore(unguarded(location, cluster.toString().substring(0, 16) + "/", keys), PATIENCE);
     }
 
@@ -91,10 +96,11 @@ public final class Stores {
 
     /** The same for an operator's command, which first makes a folder an archive. */
     public static ObjectStore create(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
+        GuardedStore store = guarded(location, cluster, keys);
         if (!location.isS3()) {
-            FolderStore.mark(Path.of(location.url()));
+            store.call("make", 0, Executors.callable(() -> FolderStore.mark(Path.of(location.url())), true));
         }
-        return open(location, cluster, keys);
+        return store;
     }
 
     private static void require(boolean condition, String problem) {

@@ -44,6 +44,16 @@ class FolderStoreTest extends StoreContract {
         assertEquals(List.of(folder.resolve(FolderStore.MARKER)), files());
     }
 
+    @Test
+    void aSlowUploadDoesNotReplaceWhatWasStoredMeanwhile() {
+        ObjectStore store = store();
+        store.put("x", new Content(5, () -> {
+            store.put("x", Content.of(bytes(9)));
+            return Content.of(bytes(5)).open();
+        }));
+        assertEquals(List.of(new ObjectStore.Item("x", 9)), store.listAll("", ""));
+    }
+
     /** Only root can give files away, so any other user keeps its own. */
     @Test
     void whatAnOperatorMakesBelongsToTheFoldersOwner() throws IOException {

@@ -1,6 +1,7 @@
 package dev.hawser.stores;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +13,7 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import java.io.InputStream;
+import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GuardedStoreTest extends StoreContract {
     private static final Duration SHORT = Duration.ofSeconds(1);
     private static final Duration LONG = Duration.ofMinutes(5);
@@ -33,11 +35,28 @@ class GuardedStoreTest extends StoreContract {
     private final Semaphore mount = new Semaphore(0);
     private final Semaphore returned = new Semaphore(0);
 
-    /** Like a hung mount, it heeds no interrupt. Only its listing answers. */
-    private final class Hanging implements ObjectStore {
-        private void hang() {
+    /** As with a file's channel on a hung mount, an interrupt ends no call, and makes the interrupter wait for it too. */
+    private final class HungChannel extends AbstractInterruptibleChannel {
+        private final Semaphore ended = new Semaphore(0);
+
+        void read() {
+            begin();
             hung.release();
             mount.acquireUninterruptibly();
+            ended.release();
+            assertDoesNotThrow(() -> end(true));
+        }
+
+        @Override
+        protected void implCloseChannel() {
+            ended.acquireUninterruptibly();
+        }
+    }
+
+    /** Like a hung mount. Only its listing answers. */
+    private final class Hanging implements ObjectStore {
+        private void hang() {
+            new HungChannel().read();
         }
 
         @Override
