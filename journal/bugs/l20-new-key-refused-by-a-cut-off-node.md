@@ -21,5 +21,18 @@
 - **A regression.** The first fix waited 900 ms, but clients give a node up after 700. On 40 nodes a model tester's calls for unknown tenants then ran to their deadline.
 - **Test.** `CutOffTest.norDoesAPairThatSharesAShard`.
 - **Cost.** At such a node, which in a large cluster is most, the refusal of an unknown tenant or of another cluster's key takes 300 ms longer.
-- **Still open.** A node that hears of the cut later than that, over a slow link or a chain of peers, still refuses in its first second (`aNodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut`, expected to fail).
-  A longer wait is the regression above. A full fix needs a sign of the leader's life that peers relay, which is a new field in heartbeats.
+
+## A node that heard of the cut late
+
+- **Found by.** A model's reading of the fix above.
+- **How it showed.** In the simulator, a node whose only peer was 500 ms away refused a new key in the first second after both were cut off.
+- **Cause.** No wait turns heartbeats into proof, and a longer one is the regression above.
+- **Fix.** From level 3 the node asks how far the directory has committed, and refuses only once its copy is that far (`DirectoryReads`).
+  The first member of the directory on the way answers by a quorum read, so a deposed leader misleads nobody. Each node on the way has one
+  question in flight, for those who came before it was sent.
+- **Tests.** `CutOffTest.norDoesANodeBehindASlowPeer` and `anAnswerToAnEarlierQuestionRefusesNoNewKey`, with the planted bugs
+  `call-a-new-key-unknown` and `share-an-earlier-question`. `aFloodOfUnknownKeysCostsEachNodeOneQuestionATick` bounds the work.
+- **Cost.** Two new messages. A flood of unknown keys costs each member of the directory 20 quorum reads a second. A node that still
+  believes in its way to the directory takes up to 1.2 s to say `behind`. A refusal no longer waits 200 or 500 ms. Known keys and tenants never come this way.
+- **Still open below level 3,** where no message can ask (`atLevelTwoANodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut`, expected to fail).
+  The two fixes above remain for those levels. Without them most nodes there could only say `behind`, and calls for unknown tenants would run to their deadline.

@@ -7,6 +7,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.engine.archive.Archiver;
+import dev.hawser.engine.directory.DirectoryReads;
 import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
@@ -74,6 +75,7 @@ public final class Engine {
     private final ShardSet shards;
     private final Balancer balancer;
     private final DirectoryFreshness freshness;
+    private final DirectoryReads directoryReads;
     private final RequestHandler requestHandler;
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
@@ -115,7 +117,8 @@ public final class Engine {
                 (shard, set) -> new Appends(shard, set, proposals));
         balancer = new Balancer(shards, hosted, shards.host.succession);
         freshness = new DirectoryFreshness(shards, flusher);
-        requestHandler = new RequestHandler(loop, shards, freshness);
+        directoryReads = new DirectoryReads(shards, flusher);
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads);
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
@@ -123,7 +126,7 @@ public final class Engine {
         endorser = new Endorser(loop, flusher, directoryWriter);
         rollCalls = new RollCallTree(loop, flusher, failureDetector);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
-                archiver, rollCalls);
+                directoryReads, archiver, rollCalls);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, hosted, shards.former, failureDetector, requestHandler, sync, directoryWriter,
                 directoryReporter,
@@ -157,6 +160,7 @@ public final class Engine {
         loop.runDeferred();
         requestHandler.tick(shards, flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
+        directoryReads.tick();
         directoryWriter.tick();
         endorser.review();
         linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), flusher.statementsSealed(),
@@ -186,6 +190,7 @@ public final class Engine {
         shards.connect();
         failureDetector.shareShardsWith(loop.directory.topology().shardPeers(loop.self()));
         loop.platform.directoryChanged();
+        directoryReads.review();
         long version = loop.directory.version();
         flusher.afterSync(() -> failureDetector.directorySynced(version));
     }

@@ -1,6 +1,7 @@
 package dev.hawser.engine;
 
 import dev.hawser.engine.archive.Archiver;
+import dev.hawser.engine.directory.DirectoryReads;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.RollCallTree;
@@ -37,6 +38,7 @@ final class Inbound {
     private final Credits credits;
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
+    private final DirectoryReads directoryReads;
     private final Archiver archiver;
     private final RollCallTree rollCalls;
     private final AtomicLong waitingBytes = new AtomicLong();
@@ -44,7 +46,7 @@ final class Inbound {
     private volatile long timedUntil;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
-            DirectoryWriter directoryWriter, Archiver archiver, RollCallTree rollCalls) {
+            DirectoryWriter directoryWriter, DirectoryReads directoryReads, Archiver archiver, RollCallTree rollCalls) {
         this.rollCalls = rollCalls;
         this.archiver = archiver;
         this.shards = shards;
@@ -52,6 +54,7 @@ final class Inbound {
         this.credits = credits;
         this.sync = sync;
         this.directoryWriter = directoryWriter;
+        this.directoryReads = directoryReads;
         loop = shards.loop;
         timedUntil = loop.now();
         limiter = new BadSignatureLimiter(loop.platform::nanos);
@@ -153,6 +156,8 @@ final class Inbound {
             case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());
             case Message.Pull pull -> sync.onPull(from, pull.after());
             case Message.Report report -> directoryWriter.onReport(from, report);
+            case Message.CommitRequest request -> directoryReads.onRequest(from, request);
+            case Message.CommitAnswer answer -> directoryReads.onAnswer(answer.id(), answer.commit());
             case Message.RollCall call -> rollCalls.onCall(from, call);
             case Message.RollAnswer answer -> rollCalls.onAnswer(answer);
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());

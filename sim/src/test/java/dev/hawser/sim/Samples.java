@@ -69,6 +69,7 @@ public final class Samples {
                                 new Message.VoteRefusal(batch.shard(), 2, 3),
                                 new Message.RollCall(new Id128(1, 2), new byte[]{3}),
                                 new Message.RollAnswer(new Id128(1, 2), new byte[]{4}),
+                                new Message.CommitRequest(5), new Message.CommitAnswer(5, 6),
                                 new Message.StandAside(batch.shard(), 2,
                                         boot.engine().replica(batch.shard()).incarnation()))));
             }

@@ -43,18 +43,18 @@ public record Timeouts(long failure) {
         return failure;
     }
 
-    /** How long a replica has to reach the entry that a read's token names. */
+    /** How long a replica has to reach the entry that a read's token names, and a node to show that its directory is current. */
     public long tokenWait() {
         return failure * 2;
     }
 
-    /** How long a request with an unknown key or tenant waits for news from the directory. */
+    /** How long a request with an unknown key or tenant waits for news from the directory, before it asks again or gives up. */
     public long directoryWait() {
         return failure / 3;
     }
 
     /**
-     * The same at a node that hears the directory's leader only through others, who take time to notice its silence. Clients
+     * The same below level 3, at a node that hears the directory's leader only through others, who take time to notice its silence. Clients
      * drop a refusal that takes 700 ms.
      */
     public long relayedDirectoryWait() {

@@ -7,6 +7,7 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.directory.DirectoryReads;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
@@ -30,6 +31,8 @@ public final class RequestHandler {
     /** The same whether or not the tenant exists. */
     private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,
             "the credential does not allow this on that tenant, or there is no such tenant");
+    private static final Reply.Failure MAY_BE_BEHIND = Reply.Failure.of(ErrorCode.BEHIND,
+            "this node's copy of the directory may be behind");
     private static final Reply.Failure TOO_MANY_AWAITING = Reply.Failure
             .burst("too many requests wait for this node to look up their credential or tenant");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
@@ -45,6 +48,7 @@ public final class RequestHandler {
     private final ShardsView shards;
     private final Directory directory;
     private final DirectoryFreshness freshness;
+    private final DirectoryReads directoryReads;
     private final Reads reads;
     private final Admission admission;
     private final Arrivals arrivals;
@@ -52,11 +56,12 @@ public final class RequestHandler {
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
 
-    public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness) {
+    public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads) {
         this.loop = loop;
         this.shards = shards;
         directory = loop.directory;
         this.freshness = freshness;
+        this.directoryReads = directoryReads;
         reads = new Reads(shards);
         arrivals = new Arrivals(loop);
         admission = new Admission(shards.fairQueue, loop.now());
@@ -194,31 +199,43 @@ public final class RequestHandler {
             Reply.Failure refusal,
             Consumer<Reply> reply) {
         if (sync != Sync.NOT_YET) {
-            reply.accept(sync == Sync.CURRENT
-                    ? refusal
-                    : Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory may be behind"));
+            reply.accept(sync == Sync.CURRENT ? refusal : MAY_BE_BEHIND);
         } else if (awaitingDirectory.incrementAndGet() > MAX_AWAITING_DIRECTORY) {
             awaitingDirectory.decrementAndGet();
             reply.accept(TOO_MANY_AWAITING);
         } else {
-            shards.post(set -> {
-                long asked = set.loop.now();
-                Runnable again = () -> {
-                    awaitingDirectory.decrementAndGet();
-                    boolean current = set.failureDetector.isInTouchSince(asked) && !freshness.isBehindPeers();
+            Consumer<Boolean> again = current -> {
+                awaitingDirectory.decrementAndGet();
+                if (directory.version() == version) {
+                    // A second look would find the same, and may cost the loop a signature.
+                    reply.accept(current ? refusal : MAY_BE_BEHIND);
+                } else {
                     handle(request, reservation, current ? Sync.CURRENT : Sync.IN_DOUBT, reply);
-                };
-                Runnable check = () -> {
-                    if (loop.directory.version() == version && set.failureDetector.isInTouchSince(asked)
-                            && !set.failureDetector.hasHeardDirectorysLeaderSince(asked)) {
-                        set.waits.until(asked + loop.timeouts.relayedDirectoryWait(), again, again);
-                    } else {
-                        again.run();
-                    }
-                };
-                set.waits.until(asked + loop.timeouts.directoryWait(), check, check);
+                }
+            };
+            shards.post(set -> {
+                if (directoryReads.isAvailable()) {
+                    directoryReads.await(again);
+                } else {
+                    judgeByHeartbeats(set, version, again);
+                }
             });
         }
+    }
+
+    /** Below level 3, where no peer can be asked. It can be wrong in the first second after a cut. */
+    private void judgeByHeartbeats(ShardSet set, long version, Consumer<Boolean> current) {
+        long asked = set.loop.now();
+        Runnable judge = () -> current.accept(set.failureDetector.isInTouchSince(asked) && !freshness.isBehindPeers());
+        Runnable check = () -> {
+            if (loop.directory.version() == version && set.failureDetector.isInTouchSince(asked)
+                    && !set.failureDetector.hasHeardDirectorysLeaderSince(asked)) {
+                set.waits.until(asked + loop.timeouts.relayedDirectoryWait(), judge, judge);
+            } else {
+                judge.run();
+            }
+        };
+        set.waits.until(asked + loop.timeouts.directoryWait(), check, check);
     }
 
     /** Returns the reply if there is one at once. */

@@ -180,6 +180,8 @@ public final class Gate {
                 null;
             // The node that answers checks the credential, and the operator the seal.
             case Message.RollCall _,Message.RollAnswer _ -> null;
+            // These only choose between two refusals.
+            case Message.CommitRequest _,Message.CommitAnswer _ -> null;
             // These only pace a copy.
             case Message.SliceEnd _,Message.Credit _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.

@@ -10,6 +10,8 @@ import dev.hawser.peer.message.Message.BlockAck;
 import dev.hawser.peer.message.Message.CertifyRequest;
 import dev.hawser.peer.message.Message.CertifySeal;
 import dev.hawser.peer.message.Message.CheckpointMessage;
+import dev.hawser.peer.message.Message.CommitAnswer;
+import dev.hawser.peer.message.Message.CommitRequest;
 import dev.hawser.peer.message.Message.Copy;
 import dev.hawser.peer.message.Message.CosignRequest;
 import dev.hawser.peer.message.Message.Cosignature;
@@ -155,6 +157,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case BasePart m -> start(55, m, out).bytes(m.bytes());
             case RollCall m -> m.id().write(out.u8(56)).bytes(m.question());
             case RollAnswer m -> m.id().write(out.u8(57)).bytes(m.answer());
+            case CommitRequest m -> out.u8(58).number(m.id());
+            case CommitAnswer m -> out.u8(59).number(m.id()).number(m.commit());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -209,6 +213,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 55 -> new BasePart(Shards.read(in), in.bytes());
             case 56 -> new RollCall(Id128.read(in), in.bytes());
             case 57 -> new RollAnswer(Id128.read(in), in.bytes());
+            case 58 -> new CommitRequest(in.number());
+            case 59 -> new CommitAnswer(in.number(), in.number());
             default -> null;
         };
     }

@@ -207,6 +207,12 @@ public sealed interface Message {
         }
     }
 
+    /** Asks how far the directory has committed, as of a time after this arrives. From level 3. */
+    record CommitRequest(long id) implements Message {}
+
+    /** Answers a {@link CommitRequest}. */
+    record CommitAnswer(long id, long commit) implements Message {}
+
     /** An operator's question, which each node passes to its other peers. It carries its own credential. From level 2. */
     record RollCall(Id128 id, byte[] question) implements Message {}
 

@@ -141,6 +141,8 @@ public final class Liar implements Watcher {
             Id128 roll = new Id128(batch.shard(), batch.first().index());
             sent(boot, to, new Message.RollCall(roll, new byte[]{1}));
             sent(boot, to, new Message.RollAnswer(roll, new byte[]{2}));
+            sent(boot, to, new Message.CommitRequest(batch.first().index()));
+            sent(boot, to, new Message.CommitAnswer(1, batch.first().index()));
         }
     }
 

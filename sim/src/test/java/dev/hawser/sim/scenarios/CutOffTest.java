@@ -12,19 +12,26 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import java.nio.ByteBuffer;
+import dev.hawser.sim.world.Watcher;
 import dev.hawser.testkit.KnownBug;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
@@ -67,17 +74,13 @@ class CutOffTest {
                 String token = s.commit().token();
                 s.settle();
                 s.isolate(List.of(s.e, s.d).subList(0, nodes).toArray(Machine[]::new));
-                AtomicReference<String> key = new AtomicReference<>();
-                s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
-                s.until("the key is issued", () -> key.get() != null);
-                Request read = new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token);
+                Request read = readWithNewKey(s, token);
                 for (int i = 0; i < 20; i++) {
                     assertRefused(s.ask(s.e, read), ErrorCode.BEHIND);
                 }
                 s.network.heal();
                 s.settle();
-                String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
-                assertRefused(s.ask(s.e, new Request.Locate(foreign, Stage.TENANT)), ErrorCode.UNAUTHENTICATED);
+                assertRefused(s.ask(s.e, foreignKey()), ErrorCode.UNAUTHENTICATED);
             });
         }
     }
@@ -85,47 +88,118 @@ class CutOffTest {
     /** Each hears the other, which is half of its peers, and for a while takes it for a way to the directory. */
     @Test
     void norDoesAPairThatSharesAShard() {
-        for (long after : new long[]{0, SECOND / 2, SECOND, 2 * SECOND}) {
-            Stage.play(1, Shape.plain(6, 3, 1), s -> {
-                s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
-                s.recover();
-                String token = s.commit().token();
-                s.run(3 * SECOND);
-                s.isolate(s.a, s.b);
-                AtomicReference<String> key = new AtomicReference<>();
-                s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
-                s.until("the key is issued", () -> key.get() != null);
-                s.run(after);
-                assertRefused(s.ask(s.a, new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token)),
-                        ErrorCode.BEHIND);
-                s.network.heal();
-                s.settle();
-                s.run(2 * SECOND);
-                String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
-                long asked = s.world.scheduler.now();
-                assertRefused(s.ask(s.a, new Request.Locate(foreign, Stage.TENANT)), ErrorCode.UNAUTHENTICATED);
-                assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
-            });
+        for (int level : new int[]{Build.SECOND_LEVEL, Build.THIRD_LEVEL}) {
+            for (long after : new long[]{0, SECOND / 2, SECOND, 2 * SECOND}) {
+                playWithDirectoryApart(level, s -> {
+                    String token = s.commit().token();
+                    s.run(3 * SECOND);
+                    s.isolate(s.a, s.b);
+                    Request read = readWithNewKey(s, token);
+                    s.run(after);
+                    assertRefused(s.ask(s.a, read), ErrorCode.BEHIND);
+                    s.network.heal();
+                    s.settle();
+                    s.run(2 * SECOND);
+                    long asked = s.world.scheduler.now();
+                    assertRefused(s.ask(s.a, foreignKey()), ErrorCode.UNAUTHENTICATED);
+                    assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
+                });
+            }
         }
     }
 
-    /** A hears of the directory only through B, and so late that it has refused before it learns that B is cut off. */
     @Test
-    void aNodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut() {
-        Stage.play(1, Shape.plain(6, 3, 1), s -> {
-            s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
-            s.recover();
-            String token = s.commit().token();
-            s.network.partition(List.of(s.a), s.allBut(s.a, s.b));
-            s.network.lag(s.b, s.a, 500 * MILLI);
-            s.run(5 * SECOND);
-            s.isolate(s.a, s.b);
-            AtomicReference<String> key = new AtomicReference<>();
-            s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
-            s.until("the key is issued", () -> key.get() != null);
-            Reply reply = s.ask(s.a, new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token));
+    void norDoesANodeBehindASlowPeer() {
+        playWithDirectoryApart(Build.THIRD_LEVEL, s -> assertRefused(askBehindASlowPeer(s), ErrorCode.BEHIND));
+    }
+
+    /** No message of that level lets a node ask how far the directory has come. */
+    @Test
+    void atLevelTwoANodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut() {
+        playWithDirectoryApart(Build.SECOND_LEVEL, s -> {
+            Reply reply = askBehindASlowPeer(s);
             KnownBug.shows("UNAUTHENTICATED", () -> assertRefused(reply, ErrorCode.BEHIND));
         });
+    }
+
+    /** A hears of the directory only through B, and learns late that B is cut off. */
+    private static Reply askBehindASlowPeer(Stage s) {
+        String token = s.commit().token();
+        putBehindASlowPeer(s);
+        s.isolate(s.a, s.b);
+        return s.ask(s.a, readWithNewKey(s, token));
+    }
+
+    private static void putBehindASlowPeer(Stage s) {
+        s.network.partition(List.of(s.a), s.allBut(s.a, s.b));
+        s.network.lag(s.b, s.a, 500 * MILLI);
+        s.run(5 * SECOND);
+    }
+
+    @Test
+    void aNodeBehindASlowPeerStillRefusesAnotherClustersKey() {
+        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+            putBehindASlowPeer(s);
+            assertRefused(s.ask(s.a, foreignKey()), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void anAnswerToAnEarlierQuestionRefusesNoNewKey() {
+        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+            String token = s.commit().token();
+            Stage.Dam answers = s.dam((_, _, message) -> message instanceof Message.CommitAnswer);
+            s.dam((_, to, message) -> to == s.a.node && message instanceof Message.Deltas);
+            Call earlier = s.send(s.a, foreignKey());
+            s.run(60 * MILLI);
+            Call later = s.send(s.a, readWithNewKey(s, token));
+            s.run(10 * MILLI);
+            answers.release();
+            s.await(earlier);
+            assertRefused(s.await(later), ErrorCode.BEHIND);
+        });
+    }
+
+    @Test
+    void aFloodOfUnknownKeysCostsEachNodeOneQuestionATick() {
+        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+            int[] questions = new int[s.nodes.size() + 1];
+            s.world.watch(new Watcher() {
+                @Override
+                public void sent(Boot from, int to, Message message) {
+                    questions[from.node()] += message instanceof Message.CommitRequest ? 1 : 0;
+                }
+            });
+            Request foreign = foreignKey();
+            List<Call> calls = new ArrayList<>();
+            for (int i = 0; i < 1000; i++) {
+                s.nodes.forEach(node -> calls.add(s.send(node, foreign)));
+                s.run(MILLI);
+            }
+            calls.forEach(call -> assertRefused(s.await(call), ErrorCode.UNAUTHENTICATED));
+            int most = Arrays.stream(questions).max().orElseThrow();
+            assertTrue(most > 0 && most <= 22, most + " questions in a second");
+        });
+    }
+
+    private static void playWithDirectoryApart(int level, Consumer<Stage> script) {
+        Stage.play(1, Shape.plain(6, 3, 1), level, s -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
+            s.recover();
+            script.accept(s);
+        });
+    }
+
+    private static Request readWithNewKey(Stage s, String token) {
+        AtomicReference<String> key = new AtomicReference<>();
+        s.operator.issueCredential(List.of(), Stage.TENANT, key::set);
+        s.until("the key is issued", () -> key.get() != null);
+        return new Request.Read(key.get(), Stage.TENANT, "s", 0, 1, false, token);
+    }
+
+    /** Another cluster's, whose directory is longer. */
+    private static Request foreignKey() {
+        return new Request.Locate(Passes.newKey(new SecureRandom()).text(1 << 20), Stage.TENANT);
     }
 
     @Test

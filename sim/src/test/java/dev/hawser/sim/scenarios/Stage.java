@@ -140,7 +140,7 @@ final class Stage {
         play(plays, shape, Build.CURRENT.newestLevel(), script);
     }
 
-    private static void play(int plays, Shape shape, int level, Consumer<Stage> script) {
+    static void play(int plays, Shape shape, int level, Consumer<Stage> script) {
         int played = 0;
         for (int seed = 1; seed <= MAX_SEEDS && played < plays; seed++) {
             World world = new World(new Dice(seed), shape, Boolean.getBoolean("trace") ? System.out::println : null);
