@@ -4,11 +4,11 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -73,14 +73,21 @@ public record Enforcement(Set<Integer> unconfirmed, Set<Integer> mayIgnore, Set<
     /** A node that was cut off when it was removed hears of neither order. A majority must say that this was long ago. */
     private static Set<Integer> latelyRemoved(AdminClient calls, Topology topology) {
         DirectoryQuorum quorum = calls.quorum();
-        Function<Map<Integer, Long>, Set<Integer>> lately = given -> topology.nodes().stream()
-                .filter(node -> node.removed() && !quorum.isAmong(given.keySet().stream()
-                        .filter(member -> given.getOrDefault(member, 0L) >= node.since()).toList()))
-                .map(NodeEntry::id).collect(Collectors.toSet());
-        return lately.apply(Map.of()).isEmpty()
-                ? Set.of()
-                : lately.apply(Calls.await(Answers.until(quorum.members(), calls::oldRemoval,
-                        given -> lately.apply(given).isEmpty(), Duration.ZERO)).given());
+        List<NodeEntry> removed = topology.nodes().stream().filter(NodeEntry::removed).toList();
+        if (removed.isEmpty()) {
+            return Set.of();
+        }
+        Answers<Long> answers = Calls.await(Answers.until(quorum.members(), calls::oldRemoval,
+                given -> removed.stream().allMatch(node -> isLongGone(node, given, quorum)), Duration.ZERO));
+        return removed.stream().filter(node -> !isLongGone(node, answers.given(), quorum)).map(NodeEntry::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** @param newestOld by member of the directory, the index of the newest removal that it calls old */
+    private static boolean isLongGone(NodeEntry node, Map<Integer, Long> newestOld, DirectoryQuorum quorum) {
+        List<Integer> agreeing = newestOld.entrySet().stream().filter(answer -> answer.getValue() >= node.since())
+                .map(Map.Entry::getKey).toList();
+        return quorum.isAmong(agreeing);
     }
 
     private static Set<Integer> union(Set<Integer> some, Set<Integer> others) {
