@@ -36,3 +36,11 @@
   believes in its way to the directory takes up to 1.2 s to say `behind`. A refusal no longer waits 200 or 500 ms. Known keys and tenants never come this way.
 - **Still open below level 3,** where no message can ask (`atLevelTwoANodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut`, expected to fail).
   The two fixes above remain for those levels. Without them most nodes there could only say `behind`, and calls for unknown tenants would run to their deadline.
+
+## The status page
+
+- **Found by.** A model, which looked for the same mistake elsewhere.
+- **How it showed.** A node that had missed a monitor's key gave it 401 at `/status`.
+- **Cause.** The page judged a key by the node's copy alone.
+- **Fix.** For a key that is newer than the copy, it waits for the engine's answer, as other calls do.
+- **Test.** `HttpClusterTest.theStatusPageCallsAKeyUnknownOnlyIfItsNodeCanKnow`.

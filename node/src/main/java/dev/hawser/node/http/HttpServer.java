@@ -162,7 +162,7 @@ public final class HttpServer implements AutoCloseable {
         api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
                 .add("GET", "/v1/nodes", new NodesEndpoint(node, backend, underLease))
-                .add("GET", "/status", new StatusEndpoint(backend, client));
+                .add("GET", "/status", new StatusEndpoint(node, backend, client));
         new ProvisioningEndpoints(backend, client).addTo(api.endpoints());
         return api;
     }

@@ -2,8 +2,12 @@ package dev.hawser.node.http;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Directory;
 import dev.hawser.node.http.status.StatusPage;
+import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.pools.Resource;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -15,19 +19,35 @@ final class StatusEndpoint implements Endpoints.Endpoint {
     /** The reports of hundreds of nodes, and the page that is made of them. */
     private static final int PAGE_BYTES = 4 << 20;
 
+    private final NodeContext node;
     private final Backend backend;
     private final HawserClient client;
 
-    StatusEndpoint(Backend backend, HawserClient client) {
+    StatusEndpoint(NodeContext node, Backend backend, HawserClient client) {
+        this.node = node;
         this.backend = backend;
         this.client = client;
-
     }
 
     @Override
     public CompletableFuture<Response> serve(HttpCall call) {
         // Only this page takes a password. A browser resends one unasked, which would let other sites write events.
         String key = HttpCall.anyKey(call.headers());
+        if (Directory.notBefore(key) <= node.engine().directory().version()) {
+            return show(call, key);
+        }
+        // The key may be on its way here. The engine answers once it knows.
+        CompletableFuture<Reply> known = new CompletableFuture<>();
+        node.handle(new Request.Routes(key), known::complete);
+        return known.thenComposeAsync(reply -> {
+            if (reply instanceof Reply.Failure failure && failure.code() != ErrorCode.UNAUTHENTICATED) {
+                throw Problem.of(failure);
+            }
+            return show(call, key);
+        }, call.loop());
+    }
+
+    private CompletableFuture<Response> show(HttpCall call, String key) {
         Backend.Caller caller = backend.identify(key);
         if (caller != Backend.Caller.ADMIN && caller != Backend.Caller.MONITOR) {
             throw Problem.of(caller == Backend.Caller.KNOWN ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHENTICATED,

@@ -69,10 +69,11 @@ final class HttpCluster implements AutoCloseable {
 
     String key(Access access, String... tenants) {
         BearerKey key = new BearerKey(Passes.newKey(new SecureRandom()));
-        nodes.order(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(tenants), "test")));
+        long index = nodes
+                .order(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(tenants), "test"))).index();
         Await.until("all know the key", () -> nodes.nodes().stream()
                 .allMatch(node -> node.engine().directory().authenticate(key.text(0)) != null));
-        return key.text(0);
+        return key.text(index);
     }
 
     HttpRequest.Builder request(int node, String key, String path) {

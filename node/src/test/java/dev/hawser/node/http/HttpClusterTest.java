@@ -10,6 +10,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.client.Events;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.client.Passes;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.Await;
@@ -19,6 +20,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -235,6 +237,20 @@ class HttpClusterTest {
                 cluster.send(cluster.request(1, "", "/v1/feed").header("Authorization", basic)).problem());
         String page = cluster.send(cluster.request(1, "", "/status").header("Authorization", basic)).body();
         assertTrue(page.contains(" of 7 nodes up") && page.contains("zone-7"), page);
+    }
+
+    @Test
+    void theStatusPageCallsAKeyUnknownOnlyIfItsNodeCanKnow(@TempDir Path folder) throws Exception {
+        try (HttpCluster small = new HttpCluster(folder, 3, 1)) {
+            String foreign = Passes.newKey(new SecureRandom()).text(1 << 20);
+            Await.until("another cluster's key is refused", () -> small.get(3, foreign, "/status").status() == 401);
+            small.nodes.stopNode(3);
+            String monitor = small.key(Access.MONITOR);
+            small.nodes.stopNode(1);
+            small.nodes.stopNode(2);
+            small.nodes.startNode(3);
+            assertEquals(503, small.get(3, monitor, "/status").status());
+        }
     }
 
     @Test
