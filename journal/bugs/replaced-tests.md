@@ -140,4 +140,25 @@ It read the third checker's own changes (`3ead1fc1`, `ecde45d3`, `4e56eb8b`), `5
 | `LastCopiesTest.aNeededMemberThatIsBehindANewLeadersTrimWaitsOutAnOutage` | It is new, excuses one wait, and requires a base and a commit once the store is back. |
 | `PeerLinksTest.garbageAndIdleConnectionsDoNotLockOutAPeer` (`33e726a8`) | Its assertions are the same, and the peer still links after 600 idle connections, which must have overflowed the port. Only the race between reading and evicting is gone. |
 
-Nobody else has checked the first table's three changes.
+## A fifth check, by another model
+
+It read the fourth checker's three changes (`1c200ca4`, `53e3dfa7`).
+
+| Change | Verdict |
+|---|---|
+| No wait after `hung-store` | Stricter: planned work is judged up to 35 s sooner, by the same rules. |
+| A machine is full beforehand only if it was so before the first phase | It is the rule from before `4e56eb8b` split work into phases. Against that commit's rule it fails one case more, and excuses one: a machine that was full before the work, had room for 3 s, and is filled by a later phase. |
+| The mended volume's bytes | Stricter. The bit is flipped back just as the object is removed, so no node sees a sound one in the store. |
+| `Stage`'s level | Every older scenario plays at the level that it did. |
+
+It also ran four tests with their fixes taken out. Each passes with its fix.
+
+| Test | Taken out | Failed with |
+|---|---|---|
+| `RetirementTest.aRemovalIsNoOlderForItsSignersSlowClock` | A removal is aged by its order's time again | `[]` for `[5]` |
+| `StaleMajoritiesTest.aRemovedNodeIsPartOfSuchAMajorityUntilItHasHandedOver` | Removed nodes count in no majority | `[]` for `[1, 2, 3]` |
+| `ClusterDiagnosisTest.aFormerMembersCopyComesAfterAMemberThatIsOnlyDown` | The two steps before the former member's copy | Advice that lacks them |
+| `ReadFeedTest.aPositionCountsNothingOfAnObjectThatWasNotFinished` | `FeedPrinter` as it was before `eb12519f` | 8 events for 9, in three runs of three |
+
+Nobody else has checked its own changes. In `CutOffTest` the known bug's scenario is now an ordinary test at level 3, and expected to fail at level 2.
+The pair's test runs at both levels. `HttpCluster`'s keys name the entry that issued them, as real ones do.
