@@ -159,9 +159,9 @@ public final class Node implements NodeContext, AutoCloseable {
     private Store openStore(Parts node) throws IOException {
         NodeConfig config = node.config();
         Seeding.plant(config, node.alarms()::log);
-        Store store = LogStore.open(FileDisk.open(config.data(), node.latencies().syncs()::record), config.cluster(),
-                config.node(),
-                StoreSettings.forMemory(config.memoryBytes() / 2),
+        FileDisk disk = FileDisk.open(config.data(), node.latencies().syncs()::record);
+        Store store = LogStore.open(disk, config.cluster(), config.node(),
+                StoreSettings.forMemoryAndDisk(config.memoryBytes() / 2, disk.totalBytes()),
                 new StoreHost(node.threads().logWriters(), node.threads().housekeeping(), node.loop()::wake));
         onClose(store);
         // With its genesis, a data folder can be verified on its own.

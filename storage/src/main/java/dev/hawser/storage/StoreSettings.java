@@ -21,6 +21,7 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         int mergeWidth, long replayBytes, long reserveBytes, int scrubBytes, int scrubRestTicks, int runEntries) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
+    private static final long SMALL_DISK_BYTES = 256 * MIB;
 
     /** For a simulated disk: so small that a few dozen entries reach every path. */
     public static final StoreSettings TINY = new StoreSettings(4 * KIB, KIB, 4 * KIB, 16 * KIB, 16, 3, 32 * KIB,
@@ -35,6 +36,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
                 share(budget, 32, 128 * KIB, 4 * MIB),
                 share(budget, 1, 16 * MIB, 128 * MIB), memtableEvents, 8, Math.max(3072L * memtableEvents, 16 * MIB),
                 share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600, Run.MAX_ENTRIES);
+    }
+
+    /** A disk that has filled must find room for three reserves, so a small one gets the sizes of less memory. */
+    public static StoreSettings forMemoryAndDisk(long memoryBytes, long diskBytes) {
+        return forMemory(diskBytes < SMALL_DISK_BYTES ? Math.min(memoryBytes, diskBytes / 2) : memoryBytes);
     }
 
     /** How many rows of an index file are written and synced at a time. */

@@ -89,6 +89,39 @@ class TrimTest {
         }
     }
 
+    /** Its reserves were written as for a large disk, and another program has filled it for a while. */
+    @ParameterizedTest
+    @ValueSource(ints = {48, 64, 90, 128})
+    void aSmallDiskThatHasFilledTakesWritesAgain(int mebibytes) throws IOException {
+        long capacity = (long) mebibytes << 20;
+        SteppedStore s = new SteppedStore(1);
+        s.disk.kill();
+        s.settings = StoreSettings.forMemory(512 << 20);
+        s.start();
+        s.tick(1);
+        s.disk.kill();
+        s.disk.setCapacity(capacity);
+        s.settings = StoreSettings.forMemoryAndDisk(512 << 20, capacity);
+        s.start();
+        append(s, 0);
+        List<SealedBatch> log = logs.getFirst();
+        for (int i = 1; i <= 200; i++) {
+            log.add(batches.next(0, log.getLast().end(), 500_000));
+            s.store.append(log.getLast());
+            s.store.commit(0, log.size());
+            trim(s, 0, log.size() - 2);
+            s.tick(1);
+            if (i % 15 == 0) {
+                s.disk.setCapacity(s.disk.usedBytes() + (1 << 20));
+                s.tick(1);
+                assertEquals(Store.Health.FULL, s.store.health());
+                s.disk.setCapacity(capacity);
+                s.tick(3);
+                assertEquals(Store.Health.OK, s.store.health(), "after append " + i);
+            }
+        }
+    }
+
     /** A node that is no member of the directory has no entries of it, whose samples would stay alive. */
     @Test
     void largeRemainsWithAQuietShardsEndAreNotWrittenAgainAndAgain() throws IOException {

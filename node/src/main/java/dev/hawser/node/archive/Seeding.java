@@ -24,8 +24,9 @@ public final class Seeding {
         try {
             Seed seed = Seed.decode(config.cluster(), Files.readAllBytes(file));
             log.accept("restoring " + seed.replicas().size() + " replicas from " + seed.archive());
-            seed.plant(FileDisk.open(config.data(), _ -> {}), config.cluster(), config.node(),
-                    StoreSettings.forMemory(config.memoryBytes() / 2));
+            FileDisk disk = FileDisk.open(config.data());
+            seed.plant(disk, config.cluster(), config.node(),
+                    StoreSettings.forMemoryAndDisk(config.memoryBytes() / 2, disk.totalBytes()));
         } catch (MalformedException e) {
             throw new IOException(file + " cannot be read: " + e.getMessage() + "; copy the bundle again", e);
         }

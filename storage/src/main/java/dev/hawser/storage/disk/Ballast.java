@@ -34,7 +34,7 @@ final class Ballast {
     }
 
     long missingBytes() throws IOException {
-        return wholeBytes - heldBytes();
+        return Math.max(0, wholeBytes - heldBytes());
     }
 
     /** Nothing if the file could never be written. */
@@ -42,8 +42,9 @@ final class Ballast {
         return heldBytes() > 0 || disk.list().contains(file) ? missingBytes() : 0;
     }
 
+    /** Also shrinks one that was written under larger settings. */
     void refill() throws IOException {
-        if (heldBytes() < wholeBytes) {
+        if (heldBytes() != wholeBytes) {
             // Zeros would hold no room on a file system that compresses, or after a sparse copy.
             ByteBuffer noise = ByteBuffer.allocate(wholeBytes);
             while (noise.remaining() >= Long.BYTES) {

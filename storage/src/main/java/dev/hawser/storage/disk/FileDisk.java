@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 /** A real folder, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk {
     private static final int BLOCK_BYTES = 4096;
+    /** Three of the smallest reserves, two of the smallest segments, and indexes. */
+    private static final long LEAST_DISK_BYTES = 48 << 20;
 
     private final Path folder;
     private final FolderLock lock;
@@ -59,6 +61,7 @@ public final class FileDisk implements Disk {
         }
         FileStore volume = Files.getFileStore(path);
         requireSize(path, volume.type(), volume.getTotalSpace());
+        requireRoomToBegin(path, volume.getTotalSpace());
         Thread.ofPlatform().daemon().name("hawser-linker").start(Libc::link);
         return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
     }
@@ -68,6 +71,18 @@ public final class FileDisk implements Disk {
         if (totalBytes == 0) {
             throw new IOException("the data folder " + folder + " is on " + type + ", which does not report its free"
                     + " space and so is not supported; use a disk's file system, or tmpfs for a trial");
+        }
+    }
+
+    /** A smaller disk could stay full. A folder that is already in use must still open. */
+    static void requireRoomToBegin(Path folder, long totalBytes) throws IOException {
+        if (totalBytes < LEAST_DISK_BYTES) {
+            try (Stream<Path> files = Files.list(folder)) {
+                if (files.noneMatch(Files::isRegularFile)) {
+                    throw new IOException("the data folder " + folder + " is on a disk of " + (totalBytes >> 20)
+                            + " MiB; a node needs at least " + (LEAST_DISK_BYTES >> 20) + " MiB");
+                }
+            }
         }
     }
 
@@ -200,6 +215,11 @@ public final class FileDisk implements Disk {
     @Override
     public long freeBytes() throws IOException {
         return volume.getUsableSpace();
+    }
+
+    /** The size of the file system that holds the folder. */
+    public long totalBytes() throws IOException {
+        return volume.getTotalSpace();
     }
 
     @Override
