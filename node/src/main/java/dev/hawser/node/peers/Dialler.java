@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** Opens the connections that a node lacks: to the peers that it wants, and to its seeds while it is lost. */
 final class Dialler {
-    private static final int CONNECT_MILLIS = 1000;
     /** A new key replaces all of a node's links within about this time. All at once, they fill a busy core for a second. */
     private static final long REKEYING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -91,7 +90,7 @@ final class Dialler {
     }
 
     private void askWhoIsAt(String seed) {
-        Sockets.dial(network.next(), keys.current().dialPeer(), seed, CONNECT_MILLIS, secured -> {
+        Sockets.dial(network.next(), keys.current().dialPeer(), seed, settings.connectMillis(), secured -> {
             secured.channel().close();
             return secured.remote().node();
         }).whenCompleteAsync((node, failure) -> {
@@ -144,7 +143,7 @@ final class Dialler {
 
     private void dial(PeerState state, String address, PeerChannel peerChannel, NodeKeys own) {
         state.dialling = true;
-        Sockets.dial(network.next(), own.dialPeer(), address, CONNECT_MILLIS,
+        Sockets.dial(network.next(), own.dialPeer(), address, settings.connectMillis(),
                 secured -> links.open(secured, true)).whenCompleteAsync((link, failure) -> {
                     if (failure != null) {
                         report(address, failure);
@@ -164,7 +163,7 @@ final class Dialler {
     /** A copy from before the authority changed would otherwise never see who calls, and so that it is old. */
     private void knockIfUntrusted(String address, Throwable failure, NodeKeys own) {
         if (Refusal.of(failure) == Refusal.UNTRUSTED) {
-            var _ = Sockets.dial(network.next(), own.knock(), address, CONNECT_MILLIS,
+            var _ = Sockets.dial(network.next(), own.knock(), address, settings.connectMillis(),
                     secured -> secured.channel().close());
         }
     }

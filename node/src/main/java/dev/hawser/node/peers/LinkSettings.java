@@ -11,6 +11,13 @@ import java.util.List;
  */
 public record LinkSettings(int node, long boot, String listen, List<String> seeds, long heartbeatMillis,
         long silenceMillis, long roomBytes) {
+    private static final int LEAST_CONNECT_MILLIS = 1000;
+
+    /** Connecting takes a round trip. A third of the silence is the failure timeout, which is longer than one. */
+    int connectMillis() {
+        return (int) Math.max(LEAST_CONNECT_MILLIS, silenceMillis / 3);
+    }
+
     int ticks(long millis) {
         return (int) Math.max(2, millis / heartbeatMillis);
     }

@@ -1,6 +1,7 @@
 package dev.hawser.node.peers;
 
 import static dev.hawser.node.Await.until;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,8 +29,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +46,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,26 @@ class PeerLinksTest {
         assertEquals(IntStream.range(0, 1000).mapToObj(i -> "1:" + i).toList(), two.frames);
         assertEquals(0, one.losses.get() + two.losses.get());
         assertEquals(List.of(), one.alarms);
+    }
+
+    /** A port whose queue is full answers no call, as a distant one does not at first. */
+    @Test
+    void aDialWaitsAsLongAsTheFailureTimeout() throws IOException {
+        ServerSocket full = keep(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        for (int queued = 0; queued < 2; queued++) {
+            keep(new Socket(full.getInetAddress(), full.getLocalPort()));
+        }
+        start(1).links.connect(Map.of(2, "127.0.0.1:" + full.getLocalPort()));
+        until("one dial has called three times", () -> hasCalledThrice(full.getLocalPort()));
+    }
+
+    /** The kernel lists each socket's remote end, state (2 is SYN_SENT) and retransmissions, which are a second apart. */
+    private static boolean hasCalledThrice(int port) {
+        return Stream.of("tcp", "tcp6").map(Path.of("/proc/net")::resolve).filter(Files::exists)
+                .flatMap(table -> assertDoesNotThrow(() -> Files.readAllLines(table)).stream())
+                .map(line -> line.trim().split(" +"))
+                .anyMatch(socket -> socket[2].endsWith(":%04X".formatted(port)) && socket[3].equals("02")
+                        && Integer.parseInt(socket[6], 16) >= 2);
     }
 
     @Test
