@@ -58,6 +58,8 @@ final class PendingCall {
     boolean done;
     /** Whether it is overdue, and would have gone to another node but for a full link. */
     boolean heldForLink;
+    /** How long a lasting refusal took that came after the call had moved on. The next node may need as long. */
+    long refusalNanos;
     /** The channel whose answer the call is waiting for. */
     @Nullable
     NodeChannel active;

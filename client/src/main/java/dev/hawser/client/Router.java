@@ -197,7 +197,8 @@ final class Router implements NodeChannel.Observer {
         }
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
-                : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
+                : PATIENCE_NANOS + call.holdNanos() + call.refusalNanos
+                        + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
                 || (channel.isLongSilent() && Hedges.isPage(call)) || (channel.isSilent() && call.heldForLink)
                 || (call.isAppend() && hedges.takesCopyOfAppend(channel, call, otherLeader(channel, call) != 0, now))) {
             overdue(channel, call);
@@ -338,6 +339,9 @@ final class Router implements NodeChannel.Observer {
     private void refused(NodeChannel channel, PendingCall call, Reply.Failure failure) {
         boolean unknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
         if (!call.attemptEnded(channel, unknown)) {
+            if (!failure.code().isPassing()) {
+                call.refusalNanos = Math.min(ioThread.now() - call.startedAt, QUEUED_PATIENCE_NANOS);
+            }
             return;
         }
         // A refusal is for new arrivals. An append that has already been kept waiting is seen through.

@@ -59,6 +59,8 @@ final class MockCluster implements AutoCloseable {
     private final Map<String, List<Event>> streams = new HashMap<>();
     private final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
     volatile Script script = (node, request) -> null;
+    /** How long a script's refusal takes. */
+    volatile long refusalMillis;
     volatile int leader = 1;
     volatile long routesVersion = 1;
     volatile List<Integer> members = List.of(1, 2, 3);
@@ -85,6 +87,8 @@ final class MockCluster implements AutoCloseable {
                 Reply reply = script.answer(id, request);
                 if (SILENCE.equals(reply)) {
                     unanswered.add(() -> replyTo.accept(answer(id, request)));
+                } else if (reply instanceof Reply.Failure && refusalMillis > 0) {
+                    var unused = loop.schedule(() -> replyTo.accept(reply), refusalMillis, TimeUnit.MILLISECONDS);
                 } else {
                     replyTo.accept(reply != null ? reply : answer(id, request));
                 }

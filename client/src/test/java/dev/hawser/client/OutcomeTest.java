@@ -36,6 +36,14 @@ class OutcomeTest extends ClientFixture {
         assertEquals(1, cluster.events("s").size());
     }
 
+    /** As nodes with a long failure timeout do, when they look for a tenant or a key that they do not know. */
+    @Test
+    void aRefusalThatEveryNodeIsSlowToGiveReachesTheCaller() {
+        cluster.refusalMillis = 1000;
+        cluster.script = (node, request) -> request instanceof Request.Locate ? refusal(ErrorCode.FORBIDDEN) : null;
+        assertFails(ErrorCode.FORBIDDEN, () -> client.locate("t"));
+    }
+
     @Test
     void aStrictAppendIsADuplicateOnlyIfNoAttemptOfItsOwnMayHaveWritten() {
         AtomicBoolean first = new AtomicBoolean(true);
