@@ -214,8 +214,7 @@ public final class Importer {
 
     /** From 96 KiB up. The questions that renew a lease queue behind it, so a slow link must carry it in seconds. */
     private long room() {
-        int allowed = window.allowed();
-        return SENT_BYTES * allowed * allowed / (LinkWindow.MOST * LinkWindow.MOST);
+        return window.scale(SENT_BYTES);
     }
 
     /** A setback keeps its place among what is sent for a while, which slows the import down. */

@@ -19,6 +19,11 @@ public final class LinkWindow {
         return allowed;
     }
 
+    /** For one who has {@code most} under way on a fast link. It falls faster than {@link #allowed}, to a 64th. */
+    public synchronized long scale(long most) {
+        return most * allowed * allowed / (MOST * MOST);
+    }
+
     /** A request of that time has ended. A failure says nothing of the link if another has succeeded meanwhile. */
     public synchronized void ended(long askedAt, boolean came) {
         long now = System.nanoTime();

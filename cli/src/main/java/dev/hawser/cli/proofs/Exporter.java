@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.LinkWindow;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.ExportPage;
@@ -47,6 +48,7 @@ public final class Exporter {
     private final Hash cluster;
     private final ProofCalls calls;
     private final Deque<Asked> ahead = new ArrayDeque<>();
+    private final LinkWindow window = new LinkWindow();
     private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
     private Reply.Routes routes;
     /** Follows the size of the entries, so that most ranges just fit in a page. */
@@ -136,12 +138,17 @@ public final class Exporter {
         return page;
     }
 
+    int pagesAhead() {
+        return ahead.size();
+    }
+
     private void askAhead(List<CheckpointBody> unfinished) {
+        long most = window.scale(PAGES_AHEAD);
         Asked newest = ahead.getLast();
         long next = newest.last + 1;
         for (CheckpointBody body : unfinished.subList(unfinished.indexOf(newest.claim), unfinished.size())) {
             for (; next <= body.position().index(); next = ahead.getLast().last + 1) {
-                if (ahead.size() >= PAGES_AHEAD) {
+                if (ahead.size() >= most) {
                     return;
                 }
                 ahead.addLast(ask(body, next, body.position().index()));
@@ -156,7 +163,9 @@ public final class Exporter {
     }
 
     private CompletableFuture<ExportPage> fetch(int node, CheckpointBody body, long first, long last) {
-        return calls.page(node, body, first, last).thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
+        long askedAt = System.nanoTime();
+        return calls.page(node, body, first, last).whenComplete((_, failure) -> window.ended(askedAt, failure == null))
+                .thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
     }
 
     private <T> T orElsewhere(CompletableFuture<T> asked, int shard, IntFunction<CompletableFuture<T>> again)
