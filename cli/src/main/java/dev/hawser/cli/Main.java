@@ -3,11 +3,10 @@ package dev.hawser.cli;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Errors;
 import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.StandardOutput;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -38,7 +37,7 @@ public final class Main {
             NETTY_LOG.setLevel(Level.OFF);
         }
         HeadStart.of(args.length > 0 ? args[0] : "");
-        OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+        OutputStream out = new BufferedOutputStream(new StandardOutput(), 1 << 16);
         Terminal terminal = new Terminal(System.in, out, System.err, true);
         try {
             System.exit(run(terminal, Arguments.exact(args)));

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -194,6 +195,33 @@ class ReadFeedTest {
             assertEquals("12 3", reader.start().inputReader().readAllAsString());
             assertEquals("3456789", hawser(0, "read", "socket", "--raw", "--position", option));
         }
+    }
+
+    /** Any process that shares a pipe can make it so. */
+    @Test
+    void aNonBlockingPipeThatFillsIsWaitedFor() throws Exception {
+        hawser(0, "tenant", "create", "unblocked");
+        String data = IntStream.range(0, 100_000).mapToObj(Integer::toString).collect(Collectors.joining());
+        client.append("unblocked", "s", List.of(Events.binary("", data.getBytes(StandardCharsets.UTF_8))));
+        String readsOnlyAFullPipe = """
+                import os, select, subprocess, sys, time
+                ours, its = os.pipe()
+                os.set_blocking(its, False)
+                command = subprocess.Popen(sys.argv[1:], stdout=its)
+                while command.poll() is None and select.select([], [its], [], 0)[1]:
+                    time.sleep(0.05)
+                time.sleep(0.5)
+                os.close(its)
+                print(os.fdopen(ours).read(), end="")
+                sys.exit(command.wait())
+                """;
+        ProcessBuilder reader = cluster.process("read", "unblocked", "--raw");
+        reader.command(Stream.concat(Stream.of(Programs.findOrSkip("python3"), "-c", readsOnlyAFullPipe),
+                reader.command().stream()).toList());
+        Process python = reader.start();
+        String printed = python.inputReader().readAllAsString();
+        assertEquals(0, python.waitFor());
+        assertEquals(data, printed);
     }
 
     @Test
