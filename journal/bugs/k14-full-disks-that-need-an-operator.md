@@ -17,5 +17,8 @@
 The shard takes no writes until room is made or the member is back. The restarted one counts once three others hold its seat, and the full one cannot stand aside, since that election needs everyone.
 `k14AShardWithAMemberDownOneFullAndOneRestartedTakesNoWrites` shows it, and is expected to fail.
 
-No fix was tried. It needs a new rule for commits, checked in the model: two members that count, one that gives up its seat and stands aside, and the restarted one. On paper that is safe,
-but only two count until the entry commits. If the leader failed then, the shard would also stop serving reads.
+**Tried, and left out.** A new rule for commits, in the simulator only. The leader resigns, and the full member helps to elect the next. It then stands aside while it still counts, and gives up its seat.
+The term's first entry commits once a majority hold it, and those of them that count are a majority together with that member. With no further fault, the restarted member counted and appends went on.
+
+But only two members count until that entry commits, and the full one can give its promise only once, since it is then another incarnation. With that message lost, the shard had no leader and served no reads,
+and room on the full disk no longer mended it. So a moment's loss on one link made the stall worse. A fix must keep the promise and repeat it, and needs a search in `RestartModel`. Neither was done.
