@@ -128,7 +128,7 @@ public final class ClusterStatus {
     }
 
     /**
-     * If a shard has lost a majority, and a former member may have a better copy than any that is left to it: all the nodes
+     * If a shard has lost a majority, and a former or future member may have a better copy than any voter: all the nodes
      * with a copy, the best first. Otherwise none.
      */
     public List<Integer> holdersToRecall(ShardStatus shard) {
@@ -140,7 +140,8 @@ public final class ClusterStatus {
         reports.forEach((node, report) -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
                 .filter(replica -> replica.shard() == shard.id() && replica.isCopy())
                 .forEach(replica -> copies.put(node, replica)));
-        boolean better = copies.values().stream().anyMatch(copy -> shard.replicas().values().stream()
+        boolean better = copies.values().stream().anyMatch(copy -> shard.placement().current().stream()
+                .map(shard.replicas()::get).filter(Objects::nonNull)
                 .noneMatch(own -> own.commit() >= copy.commit() && own.last() >= copy.last()));
         return !better
                 ? List.of()

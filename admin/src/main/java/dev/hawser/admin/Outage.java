@@ -98,7 +98,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String putBack = lostData.isEmpty() ? "" : "Put back the disks of " + Names.nodes(lostData) + " if you can. ";
         if (!holders.isEmpty()) {
-            return former + start + putBack + "A copy from before a move is left on " + Names.nodes(holders)
+            return former + start + putBack + "A copy from either side of a move is left on " + Names.nodes(holders)
                     + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
         }

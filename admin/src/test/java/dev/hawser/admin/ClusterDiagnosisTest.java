@@ -110,7 +110,7 @@ class ClusterDiagnosisTest {
         Outage outage = new Outage(List.of(7), List.of(), List.of(), List.of(5, 6), 2, List.of(), 0, List.of(4),
                 List.of());
         assertEquals(
-                "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from before a move is left on node 4."
+                "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from either side of a move is left on node 4."
                         + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
                 outage.advice(false));
     }

@@ -92,7 +92,7 @@ record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
                 + " or restore the cluster from its archive; \"Recover a shard\" in the manual has a last resort");
     }
 
-    /** The shards that must not go on from what their members have, since a former member has more. */
+    /** The shards that must not go on from what their members have, since another node has more. */
     static List<Integer> stranded(ClusterStatus status) {
         return status.shards().stream().filter(shard -> !status.holdersToRecall(shard).isEmpty()).map(ShardStatus::id)
                 .toList();

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.Sparing;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -162,7 +163,7 @@ class LostMajorityTest {
 
             String accept = "node vouch --accept-loss " + Names.arguments(after);
             cluster.awaitSaying(accept);
-            cluster.awaitSaying("A copy from before a move is left on");
+            cluster.awaitSaying("A copy from either side of a move is left on");
             try (Admin admin = Admin.connect(cluster.profile)) {
                 cluster.await("its holders are needed",
                         () -> Sparing.ofStop(admin.survey(), Set.copyOf(before)).shardsAtRisk().contains(0));
@@ -171,6 +172,36 @@ class LostMajorityTest {
             assertServes(cluster);
             cluster.awaitAtRest();
             assertEquals(after, cluster.running(late).engine().directory().topology().placement(0).current());
+        }
+    }
+
+    /** The move waits for a second newcomer, so the first has every event and no vote. */
+    @Test
+    void aShardGoesOnFromTheCopyOfAMovesNewcomer() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 11, 1, Map.of())) {
+            append(cluster);
+            List<Integer> before = cluster.running(1).engine().directory().topology().placement(0).current();
+            List<Integer> others = IntStream.rangeClosed(1, 11).filter(node -> !before.contains(node)).boxed().toList();
+            int newcomer = others.getFirst();
+            int absent = others.getLast();
+            cluster.stop(absent);
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                admin.order(List.of(new Change.Place(0, 0, List.of(before.getFirst(), newcomer, absent))));
+                cluster.await("the newcomer has a copy", () -> {
+                    ReplicaStatus copy = admin.survey().shard(0).replicas().get(newcomer);
+                    return copy != null && copy.isCopy();
+                });
+            }
+            int[] lost = before.stream().mapToInt(node -> node).toArray();
+            cluster.stop(lost);
+            for (int node : lost) {
+                cluster.emptyDisk(node);
+            }
+            cluster.start(lost);
+            String accept = "node vouch --accept-loss " + Names.arguments(before.stream().sorted().toList());
+            cluster.awaitSaying(accept);
+            cluster.ok(accept);
+            assertServes(cluster);
         }
     }
 
