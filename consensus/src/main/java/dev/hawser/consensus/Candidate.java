@@ -24,6 +24,8 @@ final class Candidate {
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
+    /** The {@linkplain Host#recoveryTerm term} that it asks for, once pre-votes have shown that it needs a vouch. */
+    private long leap;
 
     Candidate(Replica replica) {
         this.replica = replica;
@@ -32,7 +34,8 @@ final class Candidate {
     }
 
     private Ballot preBallot() {
-        return new Ballot(replica.shard, replica.term() + 1, true, host.self(), replica.incarnation().incarnationId(),
+        return new Ballot(replica.shard, Math.max(replica.term() + 1, leap), true, host.self(),
+                replica.incarnation().incarnationId(),
                 replica.log.last(), replica.electors().electorate());
     }
 
@@ -54,6 +57,13 @@ final class Candidate {
         votes.put(vote.seal().node(), vote);
         List<Vote> electing = replica.electionQuorum().electing(votes.values(), host.peers());
         if (electing == null || !votes.keySet().containsAll(witnesses()) || passesOverACopy()) {
+            return;
+        }
+        if (ballot.preVote() && leap == 0 && host.recoveryTerm() > ballot.term() && needsAVouch()) {
+            leap = host.recoveryTerm();
+            ballot = preBallot();
+            votes.clear();
+            start();
             return;
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
@@ -104,12 +114,19 @@ final class Candidate {
 
     /** A vouch that follows an accepted loss is for an emptied disk. So any member in reach must agree that its log is no better. */
     private boolean passesOverACopy() {
-        Quorum quorum = replica.electionQuorum();
-        return ballot.preVote()
-                && !quorum.isMajority(node -> hasVoteThatCounts(node)
-                        && Objects.requireNonNull(votes.get(node)).incarnation()
-                                .recoveryStatus() == RecoveryStatus.RECOVERED)
-                && !quorum.isEveryone(node -> votes.containsKey(node) || !host.peers().reachable(node));
+        return ballot.preVote() && !recoveredAreAMajority()
+                && !replica.electionQuorum()
+                        .isEveryone(node -> votes.containsKey(node) || !host.peers().reachable(node));
+    }
+
+    /** Otherwise recovered members elect, or everyone does, and no log is passed over. */
+    private boolean needsAVouch() {
+        return !recoveredAreAMajority() && !replica.electionQuorum().isEveryone(votes::containsKey);
+    }
+
+    private boolean recoveredAreAMajority() {
+        return replica.electionQuorum().isMajority(node -> hasVoteThatCounts(node)
+                && Objects.requireNonNull(votes.get(node)).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
     }
 
     private boolean hasVoteThatCounts(int node) {

@@ -69,6 +69,15 @@ public interface Host {
     /** Whether every node of the cluster knows how to stand aside. */
     boolean mayPassOver();
 
+    /**
+     * The term with which vouched members go on, or 0 until every node knows to vote for one. They may have lost terms that an
+     * absent member still has, whose log would then pass for the newer. So this grows faster than terms do, with the clock.
+     */
+    long recoveryTerm();
+
+    /** The highest that any clock gives. */
+    long lastRecoveryTerm();
+
     /** Whether every node of the cluster knows a {@link Message.VoteRefusal}. */
     boolean mayRefuseAloud();
 

@@ -92,9 +92,12 @@ final class Quorum {
         return isMajority(counted) || (isEveryone(present) && isMajority(~lostData));
     }
 
-    /** For a term's first entry, when some have stood aside in place of holding it. */
+    /**
+     * For a term's first entry, when some have stood aside in place of holding it. After an accepted loss those may have
+     * commits that the leader lacks, and an emptied disk, which copies whatever leads, is no witness against them.
+     */
     boolean isMetPassingOver(int holding, int aside, int lostData) {
-        return isMajority(holding) && isMet(0, holding | aside, lostData);
+        return isMajority(holding & ~lostData) && isMet(0, holding | aside, lostData);
     }
 
     boolean isMajority(IntPredicate nodes) {

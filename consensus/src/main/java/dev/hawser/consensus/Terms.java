@@ -40,6 +40,18 @@ final class Terms {
         return rejection;
     }
 
+    /** Whether a candidate may ask for this term though it is not the next: see {@link Host#recoveryTerm}. */
+    static boolean mayLeapTo(Replica replica, long term) {
+        return anyIsVouchedFor(replica) && term <= replica.host.lastRecoveryTerm();
+    }
+
+    /** Their votes may then elect this replica, and none but it if its log is the best. */
+    static boolean anyIsVouchedFor(Replica replica) {
+        Peers peers = replica.host.peers();
+        return replica.electors().members().stream()
+                .anyMatch(member -> peers.vouched(member.node(), peers.boot(member.node())));
+    }
+
     /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */
     static Rejection refuse(Replica replica, int from, long claimedTerm) {
         ElectionCertificate proof = replica.hardState().proof();

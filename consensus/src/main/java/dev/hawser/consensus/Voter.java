@@ -21,9 +21,12 @@ final class Voter {
         if (ballot.electorate().generation() < replica.host.membership().settledGeneration(replica.shard)) {
             return Rejection.NOT_MEMBER;
         }
-        long provenTerm = ballot.preVote() ? ballot.term() - 1 : ballot.term();
-        if (provenTerm < replica.term()) {
-            return Terms.refuse(replica, ballot.candidate(), provenTerm);
+        long claimedTerm = ballot.preVote() ? ballot.term() - 1 : ballot.term();
+        if (claimedTerm > voteRequest.provenTerm() && !Terms.mayLeapTo(replica, ballot.term())) {
+            return Rejection.UNPROVEN_TERM;
+        }
+        if (claimedTerm < replica.term()) {
+            return Terms.refuse(replica, ballot.candidate(), claimedTerm);
         }
         ElectionCertificate basis = voteRequest.basis() != null ? voteRequest.basis() : voteRequest.headTerm();
         Rejection rejection = basis == null ? null : Terms.learn(replica, basis);

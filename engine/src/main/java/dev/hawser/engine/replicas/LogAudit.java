@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogAudit {
     private static final long PROVEN_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long TIED_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final String TIED = "members of a shard have committed different entries, and no majority confirms either,"
+            + " as when one that was away at an accepted loss returns beside an emptied disk. See \"Recover a shard\" in the manual";
     /** A claimant that is no node. */
     private static final int LEADERS_COMMIT = 0;
 
@@ -177,6 +180,10 @@ final class LogAudit {
                 // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
                 LogResets.giveUpSeat(replica);
             }
+            if (!open.ofRetirement && loop.now() - open.since > TIED_NANOS
+                    && open.rivals.values().stream().anyMatch(rival -> rival.index() <= log.committed().index())) {
+                loop.alarm(TIED);
+            }
             open.rivals.clear();
             open.commits.forEach((node, index) -> set.host.send(node, new Message.RepairRequest(shard.id, index)));
             open.commits.clear();
@@ -243,7 +250,11 @@ final class LogAudit {
     /** Past the commit, an entry gives way by itself to a chain that reaches a later term than this log. */
     private boolean isRival(LogPosition theirs) {
         LogPosition mine = log.position(theirs.index());
-        return mine != null && !mine.equals(theirs) && (theirs.index() <= log.committed().index()
+        if (mine == null) {
+            // A trimmed entry was of no later term than the commit.
+            return theirs.index() <= log.committed().index() && theirs.term() > log.committed().term();
+        }
+        return !mine.equals(theirs) && (theirs.index() <= log.committed().index()
                 || (doubt != null && !doubt.ofRetirement && mine.term() >= theirs.term()
                         && log.last().term() >= shard.replica.term()));
     }
@@ -261,6 +272,7 @@ final class LogAudit {
 
     private void close(Doubt open) {
         doubt = null;
+        loop.mended(TIED);
         shard.changed();
         open.requests.forEach(Waits.Wait::wake);
     }
@@ -275,6 +287,7 @@ final class LogAudit {
     }
 
     private void replace(Proven signed) {
+        loop.mended(TIED);
         set.replaceWithEmpty(shard);
         HostedShard fresh = set.get(shard.id);
         if (fresh != null) {

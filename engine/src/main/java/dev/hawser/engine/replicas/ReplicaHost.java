@@ -9,6 +9,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
+    /** The start of 2020, from which a term for each second lasts 68 years. */
+    private static final long RECOVERY_EPOCH_SECONDS = 1_577_836_800;
+
     /** Far more than leaders' clocks differ by. */
     private static final long HISTORY_MILLIS = 600_000;
     private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
@@ -233,6 +237,20 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public Blocks blocks() {
         return blocks;
+    }
+
+    @Override
+    public long recoveryTerm() {
+        return loop.directory.level() < Build.THIRD_LEVEL
+                ? 0
+                : Math.min(lastRecoveryTerm(),
+                        loop.directory.eras().term() + loop.platform.wallMillis() / 1000 - RECOVERY_EPOCH_SECONDS);
+    }
+
+    @Override
+    public long lastRecoveryTerm() {
+        // An era begins in the first quarter of its terms, so at least a quarter is left for elections.
+        return loop.directory.eras().term() + (1L << (Era.TERM_BITS - 1));
     }
 
     @Override

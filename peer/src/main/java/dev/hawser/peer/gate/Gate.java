@@ -381,7 +381,7 @@ public final class Gate {
         }
         boolean based = !ballot.preVote()
                 ? basis != null && basis.ballot().preVote() && basis.ballot().asBinding().equals(ballot)
-                : ballot.term() == 1 + (basis == null ? ballot.last().term() : basis.ballot().term());
+                : ballot.term() > voteRequest.provenTerm();
         if (!based) {
             return Rejection.UNPROVEN_TERM;
         }

@@ -103,12 +103,16 @@ public sealed interface Message {
      * Asks for a pre-vote or a vote.
      *
      * @param tip with {@code headTerm}, the evidence for the ballot's last position; null for an empty log
-     * @param basis for a vote, its pre-votes; otherwise the proof of the term before, unless that is
+     * @param basis for a vote, its pre-votes; otherwise the proof of the candidate's term, unless that is
      *     {@code headTerm}
      * @param directoryVersion the candidate's, if it is not recovered; voters refuse one that is too old
      */
     record VoteRequest(int shard, Ballot ballot, @Nullable SignedHead tip, @Nullable ElectionCertificate headTerm,
-            @Nullable ElectionCertificate basis, long directoryVersion) implements ForShard {}
+            @Nullable ElectionCertificate basis, long directoryVersion) implements ForShard {
+        public long provenTerm() {
+            return basis == null ? ballot.last().term() : basis.ballot().term();
+        }
+    }
 
     /** Answers a {@link VoteRequest}. */
     record VoteResponse(int shard, Ballot ballot, Vote vote) implements ForShard {}

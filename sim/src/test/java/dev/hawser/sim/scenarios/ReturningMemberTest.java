@@ -2,15 +2,19 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.HandOver;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member is away while its shard goes on from a copy that is behind its own. The lost terms are used again. */
 class ReturningMemberTest {
+    private static final String UNDONE = "what was acknowledged is given up, or the other history goes on";
     private static final String CASES = """
             0, 1, true
             0, 30, true
@@ -91,10 +96,7 @@ class ReturningMemberTest {
             acks.remove();
             lost.forEach(Machine::wipe);
             s.allBut(s.e).forEach(Machine::start);
-            s.run(5 * SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), true));
-            s.run(SECOND);
-            List.of(s.a, s.b, s.c, s.d).forEach(node -> s.operator.vouch(node.boot(), false));
+            acceptLoss(s, lost, List.of(s.a, s.b, s.c, s.d));
             IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
             int more = beforeItReturns.applyAsInt(s);
@@ -122,11 +124,7 @@ class ReturningMemberTest {
             s.endChecks();
             List.of(s.d, s.e).forEach(node -> node.boot().pause(true));
             lost.forEach(Machine::wipe);
-            lost.forEach(Machine::start);
-            s.run(5 * SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), true));
-            s.run(SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), false));
+            acceptLoss(s, lost, lost);
             // So the entries that were given up are of an earlier term than those in their places.
             Machine leader = s.leader(lost);
             Machine heir = leader.equals(s.b) ? s.c : s.b;
@@ -143,6 +141,78 @@ class ReturningMemberTest {
             s.e.boot().pause(false);
             List.of(s.d, s.e).forEach(node -> assertCatchesUp(s, node, s.a));
             assertEquals(4, s.commit().version());
+            s.endsDown();
+        });
+    }
+
+    /** Neither history is on a majority of the disks. The emptied one must not decide, by copying the longer. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            3, 3, 0, false, false
+            3, 3, 3, true, false
+            3, 5, 3, false, false
+            3, 3, 3, false, true
+            3, 5, 0, true, true
+            2, 3, 3, true, false
+            2, 5, 0, false, false
+            """)
+    void aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery(int level, int replicas, int lostTerms,
+            boolean soundRestart, boolean trims) {
+        returnBesideAnEmptiedDisk(level, replicas, lostTerms, soundRestart, trims);
+    }
+
+    /** The lost history wins the election, and its base takes the place of the other. */
+    @Test
+    void norDoesOneThatHasTrimmedBelowLevelThree() {
+        KnownBug.shows(UNDONE, () -> returnBesideAnEmptiedDisk(2, 3, 3, false, true));
+    }
+
+    private static void returnBesideAnEmptiedDisk(int level, int replicas, int lostTerms, boolean soundRestart,
+            boolean trims) {
+        Stage.playAtLevel(level, Shape.plain(8, replicas, 1), s -> {
+            List<Machine> members = s.nodes.subList(0, replicas);
+            List<Machine> lost = members.subList(0, replicas / 2 + 1);
+            List<Machine> away = members.subList(lost.size(), replicas);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
+            s.recover();
+            if (trims) {
+                s.world.localRetentionBytes = 1;
+                Archiving.restart(s, members);
+                new Archivist(s.world, s.operator).setArchive();
+            }
+            loseTerms(s, members, lostTerms);
+            IntStream.range(0, 30).forEach(_ -> s.commit());
+            s.run(2 * SECOND);
+            s.within(120 * SECOND, "it is trimmed",
+                    () -> !trims || away.stream().allMatch(node -> Archiving.trimmed(node) > 30));
+
+            s.endChecks();
+            members.forEach(Machine::kill);
+            lost.forEach(Machine::wipe);
+            acceptLoss(s, lost, lost);
+            IntStream.range(0, 3).forEach(_ -> s.commit(lost.toArray(Machine[]::new)));
+            s.run(2 * SECOND);
+            LogPosition acknowledged = s.last(s.b);
+
+            s.a.wipe();
+            (soundRestart ? lost : List.of(s.a)).forEach(Machine::kill);
+            members.forEach(Machine::start);
+            s.never(60 * SECOND, UNDONE,
+                    () -> !s.replica(s.b).log().holds(acknowledged)
+                            || away.stream().anyMatch(node -> s.replica(node).takesProposals()
+                                    && s.replica(node).log().committed().term() == s.replica(node).term()));
+            KnownBug.shows("the shard serves", () -> s.until("the shard serves",
+                    () -> s.replica(s.a).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED));
+            assertTrue(members.stream().flatMap(node -> node.boot().alarms().stream())
+                    .anyMatch(alarm -> alarm.contains("an accepted loss")));
+
+            away.forEach(Machine::kill);
+            s.a.wipe();
+            acceptLoss(s, lost, lost);
+            assertEquals(4, s.commit(lost.toArray(Machine[]::new)).version());
+            away.forEach(Machine::start);
+            away.forEach(node -> assertCatchesUp(s, node, s.b));
+            assertEquals(4, s.read(away.getFirst(), null).head());
             s.endsDown();
         });
     }
@@ -201,6 +271,15 @@ class ReturningMemberTest {
             s.never(15 * SECOND, "it stops counting",
                     () -> s.replica(sound).incarnation().recoveryStatus() != RecoveryStatus.RECOVERED);
         });
+    }
+
+    /** Starts the emptied nodes, and gives the two vouches that {@code status} advises. */
+    private static void acceptLoss(Stage s, List<Machine> emptied, List<Machine> running) {
+        emptied.forEach(Machine::start);
+        s.run(5 * SECOND);
+        emptied.forEach(node -> s.operator.vouch(node.boot(), true));
+        s.run(SECOND);
+        running.forEach(node -> s.operator.vouch(node.boot(), false));
     }
 
     private static void loseTerms(Stage s, List<Machine> members, int terms) {
