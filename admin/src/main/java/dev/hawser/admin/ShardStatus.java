@@ -66,6 +66,18 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                 .count() < Shards.majority(voters.size());
     }
 
+    /** Whether this node's replica has lost its data, and those that answered with theirs are no majority. */
+    public boolean awaitsLossOn(int node) {
+        return hasLostData(node) && !serving() && electorates().stream().anyMatch(voters -> voters.contains(node)
+                && voters.stream().filter(each -> replicas.containsKey(each) && !hasLostData(each)).count() < Shards
+                        .majority(voters.size()));
+    }
+
+    private boolean hasLostData(int node) {
+        ReplicaStatus replica = replicas.get(node);
+        return replica != null && replica.recoveryStatus() == RecoveryStatus.EMPTY;
+    }
+
     boolean lacksOnlyALeader() {
         return !serving() && survivesWithout(Set.of());
     }

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,17 +40,19 @@ public final class NodeVouch extends AdminCommand {
         List<Integer> spared = Salvage.stranded(status);
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
+        ToIntFunction<NodeStatus> vouch = report -> admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(),
+                authority.signingKey(), report.node(), report.boot(), new SecureRandom().nextLong(), acceptLoss),
+                spared);
         String action = acceptLoss ? "accept the loss on " : "vouch for ";
         for (NodeStatus report : reports) {
             admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());
-            int replicas = admin.calls()
-                    .vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
-                            report.boot(), new SecureRandom().nextLong(), acceptLoss), spared);
+            int replicas = vouch.applyAsInt(report);
             print(new Vouched(report.node(), acceptLoss, replicas),
                     (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
                             + report.node() + ", for " + Names.count(replicas, "replica") + ".");
         }
         if (acceptLoss) {
+            salvage.repeat(reports, spared, vouch);
             salvage.recall(status);
         }
         if (!mayServe(status.shard(Shards.DIRECTORY))

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * What an accepted loss takes besides the vouches, if the best copy is not one that the members can simply elect.
@@ -29,6 +30,7 @@ import java.util.function.Predicate;
  */
 record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration REPEAT_PATIENCE = Duration.ofSeconds(15);
 
     /**
      * Takes the bundles back to the best copy of the directory, where they are ahead of it, and returns the status after that.
@@ -98,7 +100,37 @@ record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
                 .toList();
     }
 
-    /** Gives such shards back to the nodes that have them. */
+    /**
+     * Vouches again while a shard waits for it. A node passes over each shard that it takes to have a leader, and for a moment
+     * after it starts, it takes the winner of the last term for one.
+     */
+    void repeat(List<NodeStatus> reports, List<Integer> spared, ToIntFunction<NodeStatus> vouch)
+            throws InterruptedException {
+        Deadline deadline = new Deadline(REPEAT_PATIENCE);
+        while (true) {
+            List<ShardStatus> shards = admin.survey().allShards().stream().filter(shard -> !spared.contains(shard.id()))
+                    .toList();
+            List<NodeStatus> awaited = reports.stream()
+                    .filter(report -> shards.stream().anyMatch(shard -> shard.awaitsLossOn(report.node()))).toList();
+            if (awaited.isEmpty()) {
+                return;
+            }
+            if (!deadline.pause()) {
+                terminal.note("hawser: the loss is not accepted for shards that still have a leader, as seen from "
+                        + Names.nodes(awaited.stream().map(NodeStatus::node).toList()) + "; see `hawser status`");
+                return;
+            }
+            for (NodeStatus report : awaited) {
+                int more = vouch.applyAsInt(report);
+                if (more > 0) {
+                    terminal.note("Accepted the loss on node " + report.node() + ", for "
+                            + Names.count(more, "more replica") + ".");
+                }
+            }
+        }
+    }
+
+    /** Gives the stranded shards back to the nodes that have them. */
     void recall(ClusterStatus first) throws InterruptedException {
         List<Integer> shards = recalls(first).stream().map(Change.Recall::shard).toList();
         if (!shards.isEmpty()) {

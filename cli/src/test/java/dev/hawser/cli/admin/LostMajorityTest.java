@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,6 +108,23 @@ class LostMajorityTest {
             assertTrue(refused.err().contains(ofANode ? "retired keys of node 1" : "the revocation of 1 credential"),
                     refused.err());
             assertEquals(trust, Files.readString(cluster.bundle(1).resolve("keys/trust")));
+        }
+    }
+
+    /** A node that has just started passes over some replicas. Here each passes over all, the first time. */
+    @Test
+    void aLossIsAcceptedAgainForReplicasThatWerePassedOver() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            stopNode3(cluster);
+            loseTheOtherDisks(cluster);
+            for (int node = 1; node <= 2; node++) {
+                AtomicBoolean asked = new AtomicBoolean();
+                cluster.replace(node, AdminClient.VOUCH, honest -> (credential, call) -> asked.getAndSet(true)
+                        ? honest.call(credential, call)
+                        : new Reply.Result(new byte[]{'0'}));
+            }
+            assertTrue(cluster.ok("node vouch --accept-loss 1 2").err().contains("more replica"));
+            assertServes(cluster);
         }
     }
 
