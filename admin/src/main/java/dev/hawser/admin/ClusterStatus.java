@@ -150,6 +150,11 @@ public final class ClusterStatus {
                         .limit(Shards.MAX_MEMBERS).map(Map.Entry::getKey).toList();
     }
 
+    /** Whether a shard stays without a leader until a node is started, or vouched for. */
+    public boolean needsAnOperator(int shard) {
+        return !Outage.of(this, shard(shard)).endsWithAnElection();
+    }
+
     public ShardStatus shard(int id) {
         return shards.get(Shards.ordinal(id));
     }

@@ -102,7 +102,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
         }
-        if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking)) {
+        if (endsWithAnElection()) {
             return hasArchive
                     ? "Unless an election ends this in seconds, check the network between the members, and `hawser archive status`:"
                             + " one that is far behind may have to read its log back from the archive first."
@@ -119,6 +119,10 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + Names.arguments(lostData) + "`.";
         }
         return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();
+    }
+
+    boolean endsWithAnElection() {
+        return lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking);
     }
 
     private static void describe(List<String> into, String before, List<Integer> nodes, String after) {

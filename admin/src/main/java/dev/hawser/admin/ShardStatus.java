@@ -73,6 +73,12 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                         .majority(voters.size()));
     }
 
+    /** Whether it is down, and a member has nothing and no longer says so: its loss has been accepted. */
+    public boolean isDownAfterALoss() {
+        return !serving() && replicas.entrySet().stream()
+                .anyMatch(each -> !each.getValue().isCopy() && !hasLostData(each.getKey()));
+    }
+
     private boolean hasLostData(int node) {
         ReplicaStatus replica = replicas.get(node);
         return replica != null && replica.recoveryStatus() == RecoveryStatus.EMPTY;

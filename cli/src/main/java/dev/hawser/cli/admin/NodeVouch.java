@@ -30,6 +30,14 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--accept-loss", description = "Go on without what an emptied or damaged disk held. Acknowledged events may be lost for good.")
     private boolean acceptLoss;
 
+    @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "600", description = "After a loss, stop waiting for the archive after this long (default: ${DEFAULT-VALUE}). The vouch stands.")
+    private int seconds;
+
+    @Override
+    protected void checkUsage() {
+        requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
+    }
+
     @Override
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus first = admin.survey();
@@ -59,6 +67,8 @@ public final class NodeVouch extends AdminCommand {
                 || !admin.record(new Change.Remark(action + Names.nodes(new TreeSet<>(nodes))))) {
             noteUnlisted();
         }
+        // Also those that serve already, so that running this again cannot succeed where it has just failed.
+        salvage.awaitArchived(status, shard -> acceptLoss || shard.isDownAfterALoss(), seconds);
     }
 
     /** An operator who vouches for one node at a time should not wait for a directory that cannot be back yet. */

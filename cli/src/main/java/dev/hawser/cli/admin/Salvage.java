@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.BundleMemory;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
@@ -31,6 +32,8 @@ import java.util.function.ToIntFunction;
 record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration REPEAT_PATIENCE = Duration.ofSeconds(15);
+    /** A shard that has just been recalled, or whose member is slow to answer, looks for a moment as if it would stay down. */
+    private static final Duration RETURN_PATIENCE = Duration.ofSeconds(10);
 
     /**
      * Takes the bundles back to the best copy of the directory, where they are ahead of it, and returns the status after that.
@@ -147,6 +150,43 @@ record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
         return stranded(status).stream().map(status::shard).filter(this::isNamed)
                 .map(shard -> new Change.Recall(shard.id(), shard.placement().ordered(), status.holdersToRecall(shard)))
                 .limit(Mover.PLACES_PER_ORDER).toList();
+    }
+
+    /**
+     * Returns once the archive shows where the shards went on, since until then a restore would bring back what they gave up. It
+     * leaves those that stay down to the vouch that brings them back.
+     *
+     * @param before the status before the vouches
+     */
+    void awaitArchived(ClusterStatus before, Predicate<ShardStatus> concerned, int seconds)
+            throws InterruptedException {
+        Flush flush = new Flush(admin,
+                before.allShards().stream().filter(this::isNamed).filter(concerned).map(ShardStatus::id).toList());
+        if (flush.left().isEmpty() || ArchiveSummary.of(before).location() == null) {
+            return;
+        }
+        terminal.note("Waiting until the archive shows where the shards go on. They do not wait for that.");
+        Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
+        Deadline grace = new Deadline(RETURN_PATIENCE);
+        while (true) {
+            ClusterStatus status = Waiting.outlast(deadline, admin::survey);
+            flush.ask(status);
+            if (flush.left().isEmpty()) {
+                return;
+            }
+            terminal.progress(flush.progress());
+            if (!flush.left().stream().allMatch(status::needsAnOperator)) {
+                grace = new Deadline(RETURN_PATIENCE);
+            } else if (!grace.pause()) {
+                terminal.note("Still down: " + Names.shards(flush.left())
+                        + ". Go on as `hawser status` says, and end with `hawser archive flush`.");
+                return;
+            }
+            if (!deadline.pause()) {
+                throw CliException.failed("the vouch stands, but until `hawser archive flush` succeeds, a restore may"
+                        + " bring back what was given up. After " + seconds + " s, " + flush.whyNotDone(status));
+            }
+        }
     }
 
     private boolean isNamed(ShardStatus shard) {

@@ -273,7 +273,7 @@ class LostMajorityTest {
         assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme account").exit());
     }
 
-    private static void backUp(OperatedCluster cluster, int... nodes) throws Exception {
+    static void backUp(OperatedCluster cluster, int... nodes) throws Exception {
         cluster.stop(nodes);
         for (int node : nodes) {
             assertEquals(0, new ProcessBuilder("cp", "-a", cluster.bundle(node).resolve("data").toString(),
@@ -289,7 +289,7 @@ class LostMajorityTest {
         }
     }
 
-    private static void putBack(OperatedCluster cluster, String lines, int... nodes) throws Exception {
+    static void putBack(OperatedCluster cluster, String lines, int... nodes) throws Exception {
         cluster.stop(nodes);
         for (int node : nodes) {
             cluster.emptyDisk(node);

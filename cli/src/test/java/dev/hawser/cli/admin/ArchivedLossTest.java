@@ -1,0 +1,118 @@
+package dev.hawser.cli.admin;
+
+import static dev.hawser.cli.admin.Vaults.append;
+import static dev.hawser.cli.admin.Vaults.archiving;
+import static dev.hawser.cli.admin.Vaults.flush;
+import static dev.hawser.cli.admin.Vaults.restore;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A recovery gives up events that the archive has, and the cluster is lost as soon as the operator is told that it is done. */
+@Timeout(240)
+class ArchivedLossTest {
+    private static final String UNMARKED = "a restore may bring back what was given up";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void anAcceptedLossSucceedsOnlyOnceTheArchiveShowsIt() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            archiveWithout(cluster, 3);
+            loseDisks(cluster, 1, 2);
+            Path away = unmount();
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("node vouch --accept-loss 1 2");
+            cluster.refused("node vouch --accept-loss 1 2 --timeout 2", UNMARKED);
+            awaitRecovered(cluster);
+            cluster.refused("node vouch --accept-loss 1 2 --timeout 2", UNMARKED);
+
+            Files.move(away, dir.resolve("vault"));
+            cluster.ok("node vouch --accept-loss 1 2");
+            cluster.stop(1, 2, 3);
+            assertRestoreAsks(cluster);
+        }
+    }
+
+    /** With a member missing, it is a later vouch that lets the shard go on. */
+    @Test
+    void soDoesTheVouchThatEndsTheRecovery() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            archiveWithout(cluster, 3);
+            cluster.stop(1);
+            loseDisks(cluster, 2);
+            unmount();
+            cluster.start(2, 3);
+            cluster.awaitSaying("node vouch --accept-loss 2");
+            assertTrue(cluster.ok("node vouch --accept-loss 2").err().contains("Still down"));
+            cluster.refused("node vouch 2 3 --timeout 15", UNMARKED);
+            awaitRecovered(cluster);
+        }
+    }
+
+    /** No command is told of a put-back, so the manual's steps end with a flush. */
+    @Test
+    void aFlushAfterAPutBackSucceedsOnlyOnceTheArchiveShowsIt() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            archiveOne(cluster);
+            LostMajorityTest.backUp(cluster, 1, 2, 3);
+            archiveMore(cluster);
+            Path away = unmount();
+            LostMajorityTest.putBack(cluster, "directory-.*\n", 1, 2, 3);
+            awaitRecovered(cluster);
+            cluster.refused("archive flush --timeout 2", "still archiving");
+
+            Files.move(away, dir.resolve("vault"));
+            flush(cluster);
+            cluster.stop(1, 2, 3);
+            assertRestoreAsks(cluster);
+        }
+    }
+
+    private static void archiveOne(OperatedCluster cluster) {
+        cluster.ok("tenant create acme");
+        append(cluster, '1');
+        flush(cluster);
+    }
+
+    private static void archiveMore(OperatedCluster cluster) {
+        for (int event = 0; event < 20; event++) {
+            append(cluster, '2');
+        }
+        flush(cluster);
+    }
+
+    private static void archiveWithout(OperatedCluster cluster, int node) throws Exception {
+        archiveOne(cluster);
+        cluster.await("it has the first event", () -> cluster.run("read acme s --raw --node " + node).exit() == 0);
+        cluster.stop(node);
+        archiveMore(cluster);
+    }
+
+    private static void loseDisks(OperatedCluster cluster, int... nodes) throws Exception {
+        cluster.stop(nodes);
+        for (int node : nodes) {
+            cluster.emptyDisk(node);
+        }
+    }
+
+    private Path unmount() throws Exception {
+        return Files.move(dir.resolve("vault"), dir.resolve("away"));
+    }
+
+    private static void awaitRecovered(OperatedCluster cluster) throws Exception {
+        cluster.await("it serves without the store", () -> cluster.run("read acme s --raw").exit() == 0);
+        assertEquals("1", cluster.ok("read acme s --raw").out());
+    }
+
+    private void assertRestoreAsks(OperatedCluster cluster) throws Exception {
+        cluster.refused(restore(dir.resolve("vault"), dir.resolve("bundles"), 3), "two histories");
+    }
+}
