@@ -1,9 +1,14 @@
-# Some reads fail during a move of the archive (open)
+# Some reads failed during a move of the archive (partly open)
 
 - **Found by.** A model, which listed where the manual narrows the brief.
-- **How it shows.** Between `archive set` and the operator's second copy, events that were archived after the first copy, and then trimmed, are `unavailable`. With the default retention that takes a first copy of three days,
-  or crowded disks. Nothing is lost, and no answer is wrong.
-- **Cause.** Nodes use one place, and never copy objects.
-- **No fix was tried.** Nodes would have to read from both places, and so hold both credentials and wait for an old store that may hang, which is what [`archive set` must end](h9-a-store-that-hangs.md).
-  Having `archive set` refuse a copy that lacks what is trimmed was weighed too. Nodes trim on between its look and its order, and it would refuse the way out of a store that has failed.
-- **Test.** `ArchiveProceduresTest.whatWasTrimmedDuringAMovesFirstCopyDoesNotReadUntilItsSecond`, which is expected to fail.
+- **How it showed.** Between `archive set` and the operator's second copy, events that were archived after the first copy, and then trimmed, were `unavailable`. Nothing was lost, and no answer was wrong.
+- **Cause.** Nodes used one place, and never copy objects.
+- **Fix.** A node that sees a move keeps the old place open. A reader that the new place tells "no such object" asks the old one (`Histories.readPart`), and checks the bytes as ever. The missing object still raises
+  its alarm. Trims, scrubs and `archive verify` see only the new place, so nothing comes to depend on the old. If the old one fails or [hangs](h9-a-store-that-hangs.md), it is left alone for a minute.
+- **Still open.** A node that restarts forgets the old place: the directory's base has only the present one, and adding to it is a change of format. Between two S3 servers nothing is tried, since a node has one set of credentials.
+  No fix was tried for either.
+- **Not chosen.** Having `archive set` refuse a copy that lacks what is trimmed: nodes trim on between its look and its order, and it would refuse the way out of a store that has failed.
+  Having it make the second copy: each trim takes the newest base, so it would need all that the old place has gained, which can be hours of one thread's work.
+- **Tests.** `ArchiveProceduresTest.whatWasTrimmedDuringAMovesFirstCopyIsReadFromTheOldPlace`, which ends with the restart as an expected failure, and
+  `HistoriesTest.thePlaceThatAMoveLeftGivesWhatIsMissingAndRestsAfterItFails`.
+- **Cost.** Until a node restarts, a read of an object that the archive lacks also calls the old place.

@@ -195,6 +195,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public @Nullable ObjectStore formerArchive() {
+        return archive.former();
+    }
+
+    @Override
     public void offloadArchive(Runnable task) {
         parts.threads().archiveWork().execute(task);
     }

@@ -90,9 +90,9 @@ class ArchiveProceduresTest {
         }
     }
 
-    /** Nodes use only the new place, which lacks what the old one has gained until that is copied too. */
+    /** The new place lacks what the old one has gained, until that is copied too. Only a node that saw the move knows the old. */
     @Test
-    void whatWasTrimmedDuringAMovesFirstCopyDoesNotReadUntilItsSecond() throws Exception {
+    void whatWasTrimmedDuringAMovesFirstCopyIsReadFromTheOldPlace() throws Exception {
         Path vault = dir.resolve("vault");
         Path next = dir.resolve("next");
         try (var cluster = archiving(dir, 1, Map.of("local-retention", "1MiB"))) {
@@ -106,6 +106,14 @@ class ArchiveProceduresTest {
             cluster.ok("archive set " + next);
 
             String read = "read acme s --from 2 --limit 1 --raw";
+            for (int node = 1; node <= 3; node++) {
+                assertEquals("2", cluster.ok(read + " --node " + node).out());
+            }
+            assertEquals(1, cluster.run("archive verify").exit(), "the old place must be kept");
+
+            cluster.stop(1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.awaitAtRest();
             OperatedCluster.Ran early = cluster.run(read);
             KnownBug.shows("this needs the archive", () -> assertEquals("2", early.out(), early::err));
             Vaults.copy(vault, next);

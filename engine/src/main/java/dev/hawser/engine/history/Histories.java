@@ -9,6 +9,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.DamagedException;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,6 +33,8 @@ public final class Histories {
     public static final Reply.Failure TOO_MANY = Reply.Failure.burst("too many requests wait for the archive");
 
     private static final int MOST_POSITIONS = 256;
+    /** The archive may have been moved because the old place hangs, and each reader that tried it would keep a thread. */
+    private static final long FORMER_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private record Place(Hash base, long index) {}
 
@@ -46,6 +50,7 @@ public final class Histories {
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
     /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
     private final LinkedHashMap<Place, LogPosition> positions = new LinkedHashMap<>();
+    private volatile long formerRestsUntil;
 
     public Histories(Loop loop) {
         this.loop = loop;
@@ -55,6 +60,7 @@ public final class Histories {
         filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
         local = new History(this, null);
         deadlines = new Waits(loop);
+        formerRestsUntil = loop.now();
     }
 
     /** Throws {@link StoreException} if this node knows of no archive, as while its directory is behind. */
@@ -64,6 +70,30 @@ public final class Histories {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node knows of no archive");
         }
         return new ShardObjects(store, loop.cluster(), shard);
+    }
+
+    /**
+     * For readers, who check what they get. After a move, what the new place has yet to be given is read from the old. Nothing
+     * that decides a trim may come this way, since the old place is to be deleted.
+     */
+    byte[] readPart(int shard, ObjectId object, int offset, int length) {
+        try {
+            return objects(shard).read(object, offset, length);
+        } catch (StoreException failure) {
+            ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? loop.platform.formerArchive() : null;
+            if (former == null || loop.platform.nanos() - formerRestsUntil < 0) {
+                throw failure;
+            }
+            health.failed(failure);
+            try {
+                return new ShardObjects(former, loop.cluster(), shard).read(object, offset, length);
+            } catch (StoreException again) {
+                if (ArchiveHealth.isOutage(again)) {
+                    formerRestsUntil = loop.platform.nanos() + FORMER_REST_NANOS;
+                }
+                throw failure;
+            }
+        }
     }
 
     public void tick() {

@@ -246,6 +246,6 @@ public final class History implements StoreReads {
         ArchiveWait own = wait;
         return own == null
                 ? NOTHING
-                : (object, offset, length) -> own.call(() -> shared.objects(shard).read(object, offset, length));
+                : (object, offset, length) -> own.call(() -> shared.readPart(shard, object, offset, length));
     }
 }

@@ -47,6 +47,11 @@ public interface Platform {
     @Nullable
     ObjectStore archive();
 
+    /** The one that it named before, if this process saw the move and can still use it. It is only ever read. */
+    default @Nullable ObjectStore formerArchive() {
+        return null;
+    }
+
     /** Runs the node's own work on the archive, on threads that may wait for the store, one for each task. */
     void offloadArchive(Runnable task);
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
@@ -61,6 +63,36 @@ class HistoriesTest {
         assertTrue(refused.get());
         histories.health.failed(ArchiveWait.late());
         assertEquals("", histories.health.trouble());
+    }
+
+    @Test
+    void thePlaceThatAMoveLeftGivesWhatIsMissingAndRestsAfterItFails() {
+        MemoryStore old = new MemoryStore();
+        ObjectId object = new ObjectId(1, 0);
+        old.put("shards/0/" + object, Content.of(new byte[]{7}));
+        AtomicBoolean fails = new AtomicBoolean();
+        ObjectStore former = fake(ObjectStore.class, (_, _, args) -> {
+            if (fails.getAndSet(false)) {
+                throw new StoreException(StoreException.Kind.UNAVAILABLE, "hung");
+            }
+            return old.get((String) args[0], 0, 1);
+        });
+        Histories histories = new Histories(loop(fake(Platform.class, (_, method, _) -> switch (method.getName()) {
+            case "archive" -> new MemoryStore();
+            case "formerArchive" -> former;
+            default -> now;
+        })));
+        assertEquals(7, histories.readPart(0, object, 0, 1)[0]);
+        assertTrue(histories.health.trouble().contains("has no"));
+        assertThrows(StoreException.class, () -> histories.objects(0).read(object, 0, 1));
+
+        fails.set(true);
+        for (int read = 0; read < 2; read++) {
+            assertEquals(StoreException.Kind.MISSING,
+                    assertThrows(StoreException.class, () -> histories.readPart(0, object, 0, 1)).kind());
+        }
+        now = TimeUnit.MINUTES.toNanos(1);
+        assertEquals(7, histories.readPart(0, object, 0, 1)[0]);
     }
 
     /** The reader leaves the queue just before its deadline. Like a real one, this store's call ends at an interrupt. */

@@ -13,6 +13,7 @@ public final class ArchiveAccess implements AutoCloseable {
     private final Path credentials;
     private @Nullable ArchiveLocation openedAt;
     private @Nullable ObjectStore opened;
+    private @Nullable ObjectStore former;
 
     public ArchiveAccess(Directory directory, Path credentials) {
         this.directory = directory;
@@ -24,16 +25,32 @@ public final class ArchiveAccess implements AutoCloseable {
         ArchiveLocation location = directory.archive();
         if (location != null && !location.equals(openedAt)) {
             close();
+            // A node has one set of credentials, which must not be shown to a server that they are not for.
+            boolean changesServer = openedAt != null && openedAt.isS3() && location.isS3()
+                    && !openedAt.endpoint().equals(location.endpoint());
+            former = openedAt == null || changesServer ? null : open(openedAt);
             openedAt = location;
-            opened = Stores.open(location, directory.cluster(), new ArchiveCredentials(credentials));
+            opened = open(location);
         }
         return opened;
+    }
+
+    /** The store that the last move left. */
+    public synchronized @Nullable ObjectStore former() {
+        return former;
+    }
+
+    private ObjectStore open(ArchiveLocation location) {
+        return Stores.open(location, directory.cluster(), new ArchiveCredentials(credentials));
     }
 
     @Override
     public synchronized void close() {
         if (opened != null) {
             opened.close();
+        }
+        if (former != null) {
+            former.close();
         }
     }
 }
