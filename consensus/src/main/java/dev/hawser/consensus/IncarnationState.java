@@ -19,6 +19,8 @@ final class IncarnationState {
     private boolean clearingLoss;
     /** Whether it has been vouched for, and its log has yet to reach its fence. */
     private boolean vouchWaits;
+    /** Whether it replaces, with a better log, an incarnation that was vouched for. That gives it no voice. */
+    private boolean heirToVouch;
     /** Whether it takes its empty disk for that of a new shard, and has yet to learn of a term. */
     private boolean founding;
 
@@ -104,7 +106,16 @@ final class IncarnationState {
         founding = false;
     }
 
+    void succeed(IncarnationState before) {
+        heirToVouch = before.heirToVouch || before.incarnation.recoveryStatus() == RecoveryStatus.VOUCHED;
+    }
+
+    boolean isHeirToVouch() {
+        return heirToVouch;
+    }
+
     void startOver() {
+        heirToVouch = false;
         vouchWaits = false;
         speakAs(newcomer(host.random()));
     }

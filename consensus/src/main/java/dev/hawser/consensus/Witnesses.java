@@ -20,7 +20,8 @@ public final class Witnesses {
     private Witnesses() {}
 
     private static boolean mayBeOld(Replica replica) {
-        return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0;
+        return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) < 0
+                && !replica.incarnationState().isHeirToVouch();
     }
 
     private static boolean areNeeded(Replica replica) {

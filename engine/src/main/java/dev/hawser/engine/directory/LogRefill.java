@@ -68,6 +68,7 @@ final class LogRefill {
         loop.platform
                 .log("the directory's log lacks entries that are in force, so it is made again from this node's copy");
         Replica replica = shards.replaceLog(shard).replica;
+        LogResets.succeed(replica, shard.replica);
         entries.forEach(entry -> LogResets.refill(replica,
                 new SealedBatch(List.of(entry), flusher.signer().seal(entry.hash()))));
         return true;
