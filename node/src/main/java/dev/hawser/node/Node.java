@@ -124,6 +124,11 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
+            if (trust.lacksAnEraOf(directory.topology())) {
+                throw new IOException(
+                        "the data folder " + config.data() + " is from a restore that this node is no part"
+                                + " of, such as a drill; move it away, and start the node again with an empty one");
+            }
             archive = new ArchiveWatch(wiring.engine, config.data(), alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);

@@ -2,6 +2,7 @@ package dev.hawser.restore;
 
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -13,8 +14,11 @@ import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Writes a {@link Seed} to a store, whose work runs on this thread. The running node fetches each shard's heads, since only it can
@@ -36,6 +40,10 @@ final class Planter {
                 new StoreHost(storeTasks::add, storeTasks::add, () -> {}));
         try (store) {
             Map<Integer, SavedReplica> saved = store.takeRecovered();
+            if (!isPlanted(seed, store) && !isBegun(seed, saved, store)) {
+                throw new IOException("the data folder " + disk + " holds a history that is not this restore's, such as"
+                        + " a drill's; move it away, and start the node again with an empty one");
+            }
             for (Seed.Replica replica : seed.replicas()) {
                 plant(replica, saved, store);
             }
@@ -44,6 +52,32 @@ final class Planter {
             }
         }
         requireWell(store);
+    }
+
+    /** The last record is written last and founds the era, so no other restore has it. The node may have run since. */
+    private static boolean isPlanted(Seed seed, Store store) {
+        return holdsRecord(seed, seed.deltas().size() - 1, store);
+    }
+
+    /** Whether the store holds nothing but a part of the seed. Every restore of an archive gives out the same node ids. */
+    private static boolean isBegun(Seed seed, Map<Integer, SavedReplica> saved, Store store) {
+        Map<Integer, Seed.Replica> due = seed.replicas().stream()
+                .collect(Collectors.toMap(replica -> replica.log().getFirst().shard(), replica -> replica));
+        return IntStream.range(0, store.directoryRecordCount()).allMatch(number -> holdsRecord(seed, number, store))
+                && saved.entrySet().stream().allMatch(
+                        each -> due.containsKey(each.getKey()) && endsIn(due.get(each.getKey()), each.getValue()));
+    }
+
+    private static boolean holdsRecord(Seed seed, int number, Store store) {
+        return number < Math.min(seed.deltas().size(), store.directoryRecordCount())
+                && Arrays.equals(store.directoryRecord(number), Restored.encode(seed.deltas().get(number)));
+    }
+
+    private static boolean endsIn(Seed.Replica replica, SavedReplica saved) {
+        LogPosition end = saved.tail().isEmpty() ? saved.committed() : saved.tail().getLast().getLast();
+        Cut.Certified certified = replica.base();
+        return end.index() == 0 || (certified != null && certified.base().end().equals(end))
+                || replica.log().stream().anyMatch(batch -> batch.end().equals(end));
     }
 
     private void plant(Seed.Replica replica, Map<Integer, SavedReplica> saved, Store store) throws IOException {

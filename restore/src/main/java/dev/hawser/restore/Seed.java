@@ -28,7 +28,7 @@ public record Seed(ArchiveLocation archive, List<Delta> deltas, List<Replica> re
     private static final int FORMAT = 1;
     private static final int MANY = Integer.MAX_VALUE;
 
-    /** Makes it durable on a disk that no engine has used, and closes the disk. After a failure, do it again. */
+    /** Makes it durable, and closes the disk. After a failure, do it again. A disk with another history is refused. */
     public void plant(Disk disk, Hash cluster, int node, StoreSettings settings) throws IOException {
         new Planter(cluster).plant(this, disk, node, settings);
     }

@@ -19,11 +19,16 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestoreTest {
     private final OldCluster old = new OldCluster();
@@ -247,6 +252,25 @@ class RestoreTest {
         assertEquals(old.directory.voters(0, ordered), restored.voters(0, ordered));
         assertNotNull(restored.handoversTo(restored.settledGeneration(Shards.DIRECTORY)));
         assertEquals(restored.position(), directory().directory().position());
+    }
+
+    /** Both restores give out node 4. The drill's planting was first cut short, before the era's own record. */
+    @Test
+    void aSeedGoesOnInItsOwnFolderAndIsRefusedInADrills(@TempDir Path folder) throws IOException {
+        old.archive(0, null, 2);
+        ArchivedDirectory archived = directory();
+        Seed drill = restore(archived, 1).seed(4);
+        Seed real = restore(archived, 3).seed(4);
+        Seed begun = new Seed(drill.archive(), drill.deltas().subList(0, 1), drill.replicas().subList(0, 2));
+        for (Seed planted : List.of(begun, drill, drill)) {
+            plant(planted, folder);
+            String message = assertThrows(IOException.class, () -> plant(real, folder)).getMessage();
+            assertTrue(message.contains("data folder " + folder) && message.contains("drill"), message);
+        }
+    }
+
+    private void plant(Seed seed, Path folder) throws IOException {
+        seed.plant(FileDisk.open(folder), old.cluster, 4, StoreSettings.forMemory(16 << 20));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.hawser.api.Retirements;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +170,16 @@ public final class KnownTrust {
     public boolean isAheadOf(Directory directory, int self) {
         return directory.version() < pinned().map(LogPosition::index).orElse(0L)
                 || !beyondInWords(directory.topology(), self).isEmpty();
+    }
+
+    /**
+     * Whether a copy of the directory has a restore whose authority this node lacks. No node outlives a restore, and each
+     * that comes after one has its authority from the start. So the copy was written under another bundle.
+     */
+    public boolean lacksAnEraOf(Topology copy) {
+        List<AuthorityKey> keys = copy.authorities();
+        return IntStream.range(1, keys.size()).filter(epoch -> keys.get(epoch).isOfEraAfter(keys.get(epoch - 1).key()))
+                .anyMatch(epoch -> !facts.authorities().contains(Der.certificate(keys.get(epoch).certificate())));
     }
 
     /** What this node knows and the copy does not, and what to do if the cluster has lost it for good. Empty if nothing. */
