@@ -28,13 +28,15 @@ final class ClientThreads implements Scheduler {
     }
 
     private final BooleanSupplier onIoThread;
+    private final BooleanSupplier linkBusy;
     private final ScheduledThreadPoolExecutor worker = new ScheduledThreadPoolExecutor(1,
             task -> new OwnThread(task, "hawser-client-feeds"));
     private final ExecutorService callbacks = Executors
             .newCachedThreadPool(task -> new OwnThread(task, "hawser-client-callback"));
     private final Set<Runnable> timers = ConcurrentHashMap.newKeySet();
 
-    ClientThreads(BooleanSupplier onIoThread) {
+    ClientThreads(BooleanSupplier onIoThread, BooleanSupplier linkBusy) {
+        this.linkBusy = linkBusy;
         this.onIoThread = onIoThread;
         worker.setRemoveOnCancelPolicy(true);
     }
@@ -79,6 +81,11 @@ final class ClientThreads implements Scheduler {
     @Override
     public boolean isClosed() {
         return worker.isShutdown();
+    }
+
+    @Override
+    public boolean isLinkBusy() {
+        return linkBusy.getAsBoolean();
     }
 
     void close() {

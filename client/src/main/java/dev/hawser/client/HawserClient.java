@@ -78,7 +78,7 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private static HawserClient start(IoThreadGroup ioThreads, ClientOptions options) {
-        return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread), "",
+        return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread, ioThreads::isLinkBusy), "",
                 options.timeout().toNanos(), 0);
     }
 

@@ -54,6 +54,10 @@ final class IoThreadGroup {
         return shared.cluster();
     }
 
+    boolean isLinkBusy() {
+        return Shared.isBusy(shared.linkBusyAt().get(), ioThreads.get(0).io.nanos());
+    }
+
     /** Null until a node has proved one. */
     @Nullable
     ClusterMap provenMap() {

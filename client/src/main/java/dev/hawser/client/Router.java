@@ -25,7 +25,6 @@ final class Router implements NodeChannel.Observer {
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HINTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long LINK_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Retries retries;
     final Hedges hedges;
@@ -478,7 +477,7 @@ final class Router implements NodeChannel.Observer {
                 : Hedges.isLargeAppend(call) && otherLeader(channel, call) == 0 ? uplinkBusyAt.get() : Shared.NEVER;
         // Another node needs time too, and after a silent one so may a third.
         long half = (call.deadline - call.holdNanos() - (channel.isSilent() ? call.sentAt : call.startedAt)) / 2;
-        return busyAt != Shared.NEVER && ioThread.now() - busyAt < LINK_BUSY_NANOS && !channel.isLongSilent()
+        return Shared.isBusy(busyAt, ioThread.now()) && !channel.isLongSilent()
                 && ioThread.now() - call.sentAt < Math.min(QUEUED_PATIENCE_NANOS, half) + call.holdNanos();
     }
 

@@ -23,6 +23,11 @@ public interface Scheduler extends Executor {
 
     boolean isClosed();
 
+    /** Whether the client has just been receiving without a break, so that a late answer may only be queueing. */
+    default boolean isLinkBusy() {
+        return false;
+    }
+
     /** For a server, whose callbacks are its own and never block. */
     static Scheduler over(Executor executor) {
         return new Scheduler() {

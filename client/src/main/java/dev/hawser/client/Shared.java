@@ -4,6 +4,7 @@ import dev.hawser.api.Retirements;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -19,10 +20,16 @@ record Shared(String cluster, List<String> seeds, Retirements retirements, Clien
         Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers,
         Map<Integer, Leaders.Seen> leaders, AtomicLong linkBusyAt, AtomicLong uplinkBusyAt) {
     static final long NEVER = Long.MIN_VALUE;
+    private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
         this(cluster, seeds, retirements, options, locations, new Passes(),
                 new AtomicLong(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new AtomicLong(NEVER),
                 new AtomicLong(NEVER));
+    }
+
+    /** Whether a link that was last busy then still counts as busy. */
+    static boolean isBusy(long busyAt, long now) {
+        return busyAt != NEVER && now - busyAt < BUSY_NANOS;
     }
 }

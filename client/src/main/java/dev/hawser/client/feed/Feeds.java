@@ -58,7 +58,7 @@ public final class Feeds {
         this(sender, key, cluster, Scheduler.over(executor));
     }
 
-    private Feeds(Sender sender, String key, String cluster, Scheduler scheduler) {
+    Feeds(Sender sender, String key, String cluster, Scheduler scheduler) {
         this.sender = sender;
         this.key = key;
         this.cluster = cluster;

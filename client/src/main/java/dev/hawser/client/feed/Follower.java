@@ -44,7 +44,9 @@ public final class Follower implements AutoCloseable {
     private @Nullable Instant deliveredCurrentAt;
     private int fetching;
     private final LinkWindow ahead = new LinkWindow();
-    /** Slots whose fetch is overdue, and has given up its room in the window. At most another window of them. */
+    /** Whether the link has lately been too slow for whole pages, or for one of every shard at once. */
+    private volatile boolean crowded;
+    /** Slots whose fetch holds no room in the window, since it waits or is overdue. At most another window of them. */
     private final Set<Integer> late = new HashSet<>();
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
     private Reply.@Nullable Failure refusal;
@@ -160,10 +162,13 @@ public final class Follower implements AutoCloseable {
 
     private void fetchDue() {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
-        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < FeedShards.WINDOW
-                && (narrow() || fetching < ahead.allowed())) {
-            fetching++;
-            ask(due.remove(), FETCH_EVENTS, narrow() ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX);
+        boolean narrow = narrow();
+        while (!stopped() && !due.isEmpty() && held.size() + (narrow ? 0 : fetching) < FeedShards.WINDOW
+                && (narrow || fetching < ahead.allowed())) {
+            int slot = due.remove();
+            fetching += narrow && late.add(slot) ? 0 : 1;
+            ask(slot, crowded ? (int) ahead.scale(FETCH_EVENTS) : FETCH_EVENTS,
+                    narrow ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX);
         }
     }
 
@@ -172,23 +177,44 @@ public final class Follower implements AutoCloseable {
         CompletableFuture<Void> answer = shards.fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
                 .thenAccept(reply -> {
                     if (limit > 0) {
-                        ahead.ended(askedAt, reply instanceof Slice);
+                        fetchEnded(askedAt, reply);
                     }
                     arrived.put(slot, reply);
                     if (closed) {
                         arrived.clear();
                     }
                 });
-        if (limit > 0 && !narrow()) {
-            Future<?> timer = scheduler.schedule(() -> overdue(slot, answer), Progress.OVERDUE_MILLIS);
-            CompletableFuture<Boolean> unused = answer.thenApply(answered -> timer.cancel(false));
+        if (waitMillis == FeedShards.ANY_PREFIX) {
+            expect(slot, answer);
         }
         CompletableFuture<Void> unused = answer.thenRunAsync(() -> receive(slot, limit > 0), scheduler);
     }
 
+    /** A page that ends the backlog may have waited for its events, so its time says nothing of the link. */
+    private void fetchEnded(long askedAt, Fetched reply) {
+        ahead.ended(askedAt, reply instanceof Slice);
+        if (ahead.allowed() == LinkWindow.MOST) {
+            crowded = false;
+        } else if (!(reply instanceof Slice slice && !slice.more()) && scheduler.isLinkBusy()
+                && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAt) > Progress.OVERDUE_MILLIS) {
+            crowded = true;
+        }
+    }
+
+    private void expect(int slot, CompletableFuture<Void> answer) {
+        Future<?> timer = scheduler.schedule(() -> overdue(slot, answer), Progress.OVERDUE_MILLIS);
+        CompletableFuture<Boolean> unused = answer.thenApply(answered -> timer.cancel(false));
+    }
+
     /** Shards go down together, so those that wait for room first show that they still answer. */
     private synchronized void overdue(int slot, CompletableFuture<Void> answer) {
-        if (!answer.isDone()) {
+        if (answer.isDone() || stopped()) {
+            return;
+        }
+        if (scheduler.isLinkBusy()) {
+            // The page may be arriving, and more beside it would all miss their deadline.
+            expect(slot, answer);
+        } else {
             fetching -= late.size() < FeedShards.WINDOW && late.add(slot) ? 1 : 0;
             while (!due.isEmpty()) {
                 awaitEvents(due.remove());
@@ -250,7 +276,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private boolean narrow() {
-        return shards.width() <= FeedShards.WINDOW / 2;
+        return shards.width() <= FeedShards.WINDOW / 2 && !crowded;
     }
 
     private boolean stopped() {

@@ -8,11 +8,14 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.LinkWindow;
+import dev.hawser.client.Scheduler;
 import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -30,13 +33,7 @@ class SlowPagesTest {
     private final FakeShards shards = new FakeShards(16);
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final List<Fetch> onTheLink = new ArrayList<>();
-    private final Feeds feeds = new Feeds(request -> {
-        if (request instanceof Request.Feed feed && feed.limit() > 0) {
-            onTheLink.add(new Fetch(request, new CompletableFuture<>()));
-            return onTheLink.get(onTheLink.size() - 1).reply;
-        }
-        return shards.send(request);
-    }, "key", "c", tasks::add);
+    private final Feeds feeds = new Feeds(overTheLink(shards), "key", "c", tasks::add);
 
     SlowPagesTest() {
         shards.range.shards().forEach(shard -> shards.append("acme", shards.streamOn(shard), 1));
@@ -49,6 +46,35 @@ class SlowPagesTest {
         try (Follower follower = opened.join()) {
             assertTrue(shards.pagesServed.get() > 0, String.valueOf(follower.trouble()));
         }
+    }
+
+    @Test
+    void anOverduePageKeepsItsRoomWhileTheLinkIsBusy() {
+        BusyLink link = new BusyLink();
+        CompletableFuture<Follower> opened = new Feeds(overTheLink(shards), "key", "c", link).followAsync(ACME, null);
+        IntStream.range(0, 10).forEach(round -> link.passTime());
+        assertEquals(2, onTheLink.size());
+        link.busy = false;
+        link.passTime();
+        assertTrue(onTheLink.size() > 2, "silent shards hold up no others");
+        opened.join().close();
+    }
+
+    @Test
+    void aFollowerOfFewShardsTakesThemInTurnOnceTheyHaveFilledTheLink() throws InterruptedException {
+        FakeShards few = new FakeShards(4);
+        few.range.shards().forEach(shard -> few.append("acme", few.streamOn(shard), 1));
+        BusyLink link = new BusyLink();
+        CompletableFuture<Follower> opened = new Feeds(overTheLink(few), "key", "c", link).followAsync(ACME, null);
+        link.passTime();
+        List<Fetch> all = List.copyOf(onTheLink);
+        assertEquals(4, all.size());
+        onTheLink.clear();
+        Thread.sleep(Progress.OVERDUE_MILLIS + 100);
+        all.forEach(fetch -> fetch.reply.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the link is full")));
+        IntStream.range(0, 10).forEach(round -> link.passTime());
+        assertEquals(1, onTheLink.size());
+        opened.join().close();
     }
 
     @Test
@@ -71,10 +97,65 @@ class SlowPagesTest {
         assertEquals(1, ahead.allowed());
     }
 
-    private void carry() {
+    private Feeds.Sender overTheLink(FakeShards source) {
+        return request -> {
+            if (request instanceof Request.Feed feed && feed.limit() > 0) {
+                onTheLink.add(new Fetch(request, new CompletableFuture<>()));
+                return onTheLink.get(onTheLink.size() - 1).reply;
+            }
+            return source.send(request);
+        };
+    }
+
+    /** Its timers all fire when the test says so. */
+    private final class BusyLink implements Scheduler {
+        private CompletableFuture<Void> later = new CompletableFuture<>();
+        boolean busy = true;
+
+        void passTime() {
+            CompletableFuture<Void> due = later;
+            later = new CompletableFuture<>();
+            due.complete(null);
+            runTasks();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public Future<?> schedule(Runnable task, long millis) {
+            return later.thenRun(task);
+        }
+
+        @Override
+        public Executor callbacks() {
+            return Runnable::run;
+        }
+
+        @Override
+        public void requireMayBlock() {}
+
+        @Override
+        public boolean isClosed() {
+            return false;
+        }
+
+        @Override
+        public boolean isLinkBusy() {
+            return busy;
+        }
+    }
+
+    private void runTasks() {
         for (Runnable task; (task = tasks.poll()) != null;) {
             task.run();
         }
+    }
+
+    private void carry() {
+        runTasks();
         List<Fetch> fetches = List.copyOf(onTheLink);
         onTheLink.clear();
         fetches.forEach(fetch -> fetch.reply.complete(fetches.size() > CARRIED
