@@ -48,6 +48,8 @@ final class LastLook {
     private final PageReader pages;
     private final ArchivedLog archived;
     private final Seen seen;
+    /** An earlier trim has read these, and one that is lost later follows from the volumes. Each is read again with its own. */
+    private final List<Table> reliedOnBefore;
     private final boolean mayEndEarly;
     private long through;
     private int volumes;
@@ -74,8 +76,7 @@ final class LastLook {
         archived = new ArchivedLog(objects.cluster(), base, pages, pages);
         StoredBase stored = store.trims().base(objects.shard());
         seen.next = Math.max(seen.next, stored == null ? 1 : stored.trimmed().index() + 1);
-        // Each table is read once, by the first trim that relies on it. One that is lost later follows from the volumes.
-        seen.tables.addAll(stored == null ? List.of() : relied(stored.base(), stored.trimmed().index()));
+        reliedOnBefore = stored == null ? List.of() : relied(stored.base(), stored.trimmed().index());
     }
 
     /** {@code through} ends a stored run. */
@@ -103,7 +104,8 @@ final class LastLook {
             readVolume();
             return false;
         }
-        return readSome(relied(archived.base(), through));
+        return readSome(
+                relied(archived.base(), through).stream().filter(table -> !reliedOnBefore.contains(table)).toList());
     }
 
     /** Returns whether all have been read. */

@@ -13,6 +13,7 @@ import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -44,6 +45,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -282,6 +285,39 @@ class TrimmingTest {
     }
 
     /** AWS SDK 6580 and SeaweedFS 8800: an upload's reply is lost, and two leaders upload at once. */
+    /** Damage holds the trim at the first volume, which it leaves with a later one's base. A newer volume takes in those heads. */
+    @Test
+    void aTableThatAnEarlierTrimHasReadIsReadAgainWithItsVolume() {
+        Archiving.playArchived((s, archivist) -> {
+            Map<String, byte[]> objects = Archiving.objects(s);
+            Set<String> before = Set.copyOf(objects.keySet());
+            Archiving.archive(s, archivist, 5);
+            String volume = objects.keySet().stream()
+                    .filter(name -> name.matches(Archiving.VOLUME) && !before.contains(name)).findFirst().orElseThrow();
+            objects.get(volume)[9] ^= 1;
+            byte[] first = objects
+                    .get(before.stream().filter(name -> name.matches(Archiving.VOLUME)).findFirst().orElseThrow());
+            first[9] ^= 1;
+            Archiving.keepNothing(s);
+            s.run(SECOND);
+            first[9] ^= 1;
+            s.within(60 * SECOND, "the first is trimmed",
+                    () -> Archiving.members(s).stream().allMatch(member -> Archiving.trimmed(member) > 0));
+            s.run(20 * SECOND);
+            Base base = s.a.boot().store().trims().base(0).base();
+            long certified = base.end().index();
+            IntStream.range(0, 5).forEach(_ -> Archiving.commit(s, s.newAppend()));
+            s.within(60 * SECOND, "there is a newer one", () -> s.replica(s.a).log().archived().through() > certified);
+            s.run(SECOND);
+
+            String heads = new ShardObjects(s.world.archive, s.world.cluster(), 0).name(base.kept().getLast().object());
+            byte[] lost = Objects.requireNonNull(objects.remove(heads));
+            objects.get(volume)[9] ^= 1;
+            s.within(120 * SECOND, "the rest is trimmed", () -> Archiving.trimmed(s.a) >= certified);
+            assertArrayEquals(lost, objects.get(heads));
+        });
+    }
+
     @Test
     void lostRepliesAndTwoLeadersLeaveNoGapOrOverlap() {
         play(s -> {
