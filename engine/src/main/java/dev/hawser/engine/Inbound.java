@@ -1,7 +1,6 @@
 package dev.hawser.engine;
 
 import dev.hawser.engine.archive.Archiver;
-import dev.hawser.engine.directory.DirectoryReads;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.RollCallTree;
@@ -10,6 +9,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.engine.requests.DirectoryReads;
 import dev.hawser.peer.gate.BadSignatureLimiter;
 import dev.hawser.peer.gate.Gate;
 import dev.hawser.peer.gate.Peer;

@@ -35,8 +35,7 @@ final class ReportRoutes {
 
     /** Returns 0 if there is no way. */
     int nextByHeartbeats() {
-        int hops = shards.failureDetector.directoryHops();
-        return anyOf(shards.failureDetector.peers(heartbeat -> heartbeat.directoryHops() < hops));
+        return shards.failureDetector.nearerToDirectory();
     }
 
     /**

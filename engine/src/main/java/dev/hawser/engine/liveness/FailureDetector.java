@@ -454,6 +454,12 @@ public final class FailureDetector {
         return loop.now() - heartbeatsStaleUntil < 0;
     }
 
+    /** Any peer that says it is nearer to the directory's leader, or 0. */
+    public int nearerToDirectory() {
+        List<Integer> nearer = peers(heartbeat -> heartbeat.directoryHops() < directoryHops());
+        return nearer.isEmpty() ? 0 : nearer.get(loop.platform.random().nextInt(nearer.size()));
+    }
+
     public int directoryHops() {
         return own.directoryHops();
     }

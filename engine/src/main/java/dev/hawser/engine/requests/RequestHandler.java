@@ -7,7 +7,6 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.engine.directory.DirectoryReads;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;

@@ -1,4 +1,4 @@
-package dev.hawser.engine.directory;
+package dev.hawser.engine.requests;
 
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Flusher;
@@ -46,7 +46,6 @@ public final class DirectoryReads {
     private final Loop loop;
     private final Flusher flusher;
     private final ShardSet shards;
-    private final ReportRoutes routes;
     private final ArrayDeque<Answered> awaitingCopy = new ArrayDeque<>();
     private @Nullable Round gathering;
     private @Nullable Round asking;
@@ -57,7 +56,6 @@ public final class DirectoryReads {
         this.shards = shards;
         this.flusher = flusher;
         loop = shards.loop;
-        routes = new ReportRoutes(loop, shards);
     }
 
     /** Below this level a peer may not know the question. */
@@ -105,7 +103,7 @@ public final class DirectoryReads {
         review();
         Round round = asking;
         if (round != null) {
-            boolean hasWay = ownReplica() != null || routes.nextByHeartbeats() != 0;
+            boolean hasWay = ownReplica() != null || shards.failureDetector.nearerToDirectory() != 0;
             if (loop.now() - round.since >= (hasWay ? loop.timeouts.tokenWait() : loop.timeouts.directoryWait())) {
                 asking = null;
                 round.end(false);
@@ -135,7 +133,7 @@ public final class DirectoryReads {
 
     private void ask(long id) {
         HostedShard replica = ownReplica();
-        int nearer = replica == null ? routes.nextByHeartbeats() : 0;
+        int nearer = replica == null ? shards.failureDetector.nearerToDirectory() : 0;
         askAgainAt = loop.now() + (replica == null && nearer == 0 ? 0 : loop.timeouts.directoryWait());
         if (replica != null) {
             CompletableFuture<LogPosition> commit = new CompletableFuture<>();
