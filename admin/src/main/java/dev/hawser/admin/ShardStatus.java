@@ -66,6 +66,20 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                 .count() < Shards.majority(voters.size());
     }
 
+    /**
+     * Whether it has finished a move away from this node that the directory has yet to record, and a majority of its new members
+     * have it. They need not have a leader just now.
+     */
+    public boolean hasLeft(int node) {
+        return replicas.values().stream().map(ReplicaStatus::configuration)
+                .max(Comparator.comparingInt(Configuration::generation))
+                .filter(newest -> newest.generation() > placement.settled() && !newest.isVoter(node))
+                .filter(newest -> newest.voters().stream().map(replicas::get)
+                        .filter(each -> each != null && each.isCopy())
+                        .count() >= Shards.majority(newest.voters().size()))
+                .isPresent();
+    }
+
     /** Whether this node's replica has lost its data, and those that answered with theirs are no majority. */
     public boolean awaitsLossOn(int node) {
         return hasLostData(node) && !serving() && electorates().stream().anyMatch(voters -> voters.contains(node)

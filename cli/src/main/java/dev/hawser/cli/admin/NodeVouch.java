@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,7 +51,9 @@ public final class NodeVouch extends AdminCommand {
         Authority authority = admin.authority();
         ToIntFunction<NodeStatus> vouch = report -> admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(),
                 authority.signingKey(), report.node(), report.boot(), new SecureRandom().nextLong(), acceptLoss),
-                spared);
+                acceptLoss
+                        ? Stream.concat(spared.stream(), Salvage.movedOn(status, report.node())).distinct().toList()
+                        : spared);
         String action = acceptLoss ? "accept the loss on " : "vouch for ";
         for (NodeStatus report : reports) {
             admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());

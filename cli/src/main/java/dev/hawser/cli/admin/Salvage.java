@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * What an accepted loss takes besides the vouches, if the best copy is not one that the members can simply elect.
@@ -101,6 +102,12 @@ record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
     static List<Integer> stranded(ClusterStatus status) {
         return status.shards().stream().filter(shard -> !status.holdersToRecall(shard).isEmpty()).map(ShardStatus::id)
                 .toList();
+    }
+
+    /** Those that a node's emptied replica would found a second time, since it cannot know that they have moved on. */
+    static Stream<Integer> movedOn(ClusterStatus status, int node) {
+        return status.shards().stream().filter(shard -> shard.placement().hosts(node) && shard.hasLeft(node))
+                .map(ShardStatus::id);
     }
 
     /**
