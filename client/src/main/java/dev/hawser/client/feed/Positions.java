@@ -115,7 +115,7 @@ public final class Positions {
     }
 
     /** Version 0 is the newest. */
-    private CompletableFuture<Held> read(String name, long version) {
+    CompletableFuture<Held> read(String name, long version) {
         return sender.send(new Request.Read(key, tenant, stream(name), version, 1, true, null)).thenApply(reply -> {
             List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
             if (newest.isEmpty()) {

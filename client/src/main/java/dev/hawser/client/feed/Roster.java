@@ -75,6 +75,11 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
                 && (members.size() + 1) * MEMBER_BYTES + owners.size() <= ROOM_BYTES;
     }
 
+    /** 0 for one that is no member. */
+    long wroteAt(long id) {
+        return members.stream().filter(member -> member.id == id).mapToLong(Member::wroteAt).findAny().orElse(0);
+    }
+
     boolean hasWrittenSinceEviction(long id) {
         return members.stream().anyMatch(member -> member.id == id && member.wroteAt >= lastEviction);
     }
@@ -84,6 +89,14 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
         return new Roster(founded, types, lastEviction,
                 Stream.concat(members.stream().filter(member -> member.id != writer.id), Stream.of(writer)).toList(),
                 owners.stream().map(owner -> owner == NOBODY ? writer.id : owner).toList());
+    }
+
+    Roster renamed(long id, long newId) {
+        return new Roster(founded, types, lastEviction,
+                members.stream().map(
+                        member -> member.id == id ? new Member(newId, member.wroteAt, member.patienceMillis) : member)
+                        .toList(),
+                owners.stream().map(owner -> owner == id ? newId : owner).toList());
     }
 
     Roster without(Set<Long> ids) {

@@ -73,6 +73,8 @@ public final class Worker implements AutoCloseable {
     private long metAt;
     private long savedAt;
     private boolean fenced;
+    /** It is fenced under an id that is still in the roster, with which an earlier try could yet save the batch. */
+    private boolean owesNewId;
     private Reply.@Nullable Failure trouble;
     private boolean closed;
 
@@ -327,14 +329,18 @@ public final class Worker implements AutoCloseable {
                 && Opening.confirms(shards, ahead(saved, this::owns).mapToObj(done::place).toList());
     }
 
-    /** If its places are in doubt, the worker goes back to the saved ones. It still writes, to fence its earlier tries. */
-    private void write(Cursor saved, boolean sound, Roster next, long version) {
+    /** If its places are in doubt, the worker goes back to the saved ones. It still writes, under a new id, to fence its earlier tries. */
+    private void write(Cursor saved, boolean sound, Roster planned, long version) {
         if (!sound && unsaved && closed) {
             throw refusal(ErrorCode.UNAVAILABLE, "a shard that this worker has read does not answer, so it has"
                     + " neither saved nor left");
         }
         saved.catchUp(done, slot -> sound && owns(slot));
+        long nextId = owesNewId || (!sound && unsaved) ? newId() : id;
+        Roster next = planned.renamed(id, nextId);
         Positions.settle(positions.write(group.name(), saved.text(), next, version));
+        id = nextId;
+        owesNewId = false;
         if (!sound) {
             goBackTo(saved);
         }
@@ -359,8 +365,8 @@ public final class Worker implements AutoCloseable {
         }
         // What a spare worker has searched counts only in the group that it was watching.
         boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
-        // A save whose outcome was unknown may have handed shards on.
-        if (!goesOn || (unsaved && ahead(saved, slot -> owns(slot) && !now.owns(id, slot)).findAny().isPresent())) {
+        if (!goesOn || (unsaved && hasHandedOnUnsaved(now, saved))) {
+            owesNewId |= unsaved && now.has(id);
             goBackTo(saved);
         }
         roster = now;
@@ -370,6 +376,29 @@ public final class Worker implements AutoCloseable {
         unsaved = unsaved && ahead(saved, this::owns).findAny().isPresent();
         lookout.note(now);
         return saved;
+    }
+
+    /** Whether a try whose outcome this worker never heard has handed on a shard of which it has since handled events. */
+    private boolean hasHandedOnUnsaved(Roster now, Cursor saved) {
+        if (!roster.equals(Roster.NONE)) {
+            return ahead(saved, slot -> owns(slot) && !now.owns(id, slot)).findAny().isPresent();
+        }
+        // A ticket does not say which shards were its own. In others' it is past no event.
+        long wroteAt = now.wroteAt(id);
+        if (wroteAt <= lookout.seenAt(id)) {
+            return false;
+        }
+        try {
+            Positions.Held last = Feeds.await(positions.read(group.name(), wroteAt));
+            return isPastAnEvent(last, slot -> !last.roster().owns(id, slot));
+        } catch (HawserException unreadable) {
+            // Those events come again in any case, while a fence would undo a batch that may be saved.
+            return false;
+        }
+    }
+
+    private boolean isPastAnEvent(Positions.Held held, IntPredicate slots) {
+        return Feeds.await(new Survey(shards, parse(held.saved().cursor()), scheduler).findsEventBefore(done, slots));
     }
 
     private void goBackTo(Cursor saved) {
@@ -386,8 +415,7 @@ public final class Worker implements AutoCloseable {
     private boolean wasSaved(long version) {
         Positions.Held last = positions.lastWith(group.name(), id, lookout.seenAt(id), version);
         try {
-            return last != null && !Feeds.await(new Survey(shards, parse(last.saved().cursor()), scheduler)
-                    .findsEventBefore(done, slot -> last.roster().owns(id, slot)));
+            return last != null && !isPastAnEvent(last, slot -> last.roster().owns(id, slot));
         } catch (HawserException behindAndUnreadable) {
             return false;
         }
@@ -411,7 +439,9 @@ public final class Worker implements AutoCloseable {
         }
         next = next.with(new Roster.Member(id, version, (int) group.patience().toMillis())).shed(id);
         boolean saves = unsaved && (purpose == Purpose.SAVE || hasPassed(SAVE_MILLIS, savedAt));
-        return saves || !roster.hasWrittenSinceEviction(id) || !next.owners().equals(roster.owners()) ? next : null;
+        return saves || owesNewId || !roster.hasWrittenSinceEviction(id) || !next.owners().equals(roster.owners())
+                ? next
+                : null;
     }
 
     /** Asking every shard of a wide feed is dear, so it is done at most this often while nothing happens. */

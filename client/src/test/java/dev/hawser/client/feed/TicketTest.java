@@ -125,6 +125,34 @@ class TicketTest extends GroupFixture {
         assertEquals(events, step(GROUP, told).events);
     }
 
+    /** The first try had gone to a node that was paused. */
+    @Test
+    void aLateTrySavesNothingOfABatchThatWasFenced() {
+        Step joined = step(GROUP, null);
+        List<StoredEvent> events = shards.append("acme", shards.streamOn(loseableShard()), 1);
+        Step holding = step(GROUP, joined);
+        shards.deadShard = loseableShard();
+        Step told = step(GROUP, holding);
+        assertTrue(told.fenced);
+        shards.deadShard = -1;
+        assertTrue(step(GROUP, holding).fenced);
+        assertEquals(events, step(GROUP, told).events);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchIsFencedOnlyIfALateTryHasHandedItsShardsOn(boolean late) {
+        Step joined = step(GROUP, null);
+        shards.range.shards().forEach(shard -> shards.append("acme", shards.streamOn(shard), 1));
+        Step holding = step(GROUP, joined);
+        assertEquals(WIDTH, holding.events.size());
+        Step other = step(GROUP, null);
+        // Otherwise it is this very ticket's first try, whose reply is lost.
+        step(GROUP, late ? joined : holding);
+        assertEquals(late, !step(GROUP, other).events.isEmpty());
+        assertEquals(late, step(GROUP, holding).fenced);
+    }
+
     @Test
     void aBusyWorkersLookGoesOnFromStepToStep() {
         Group paid = GROUP.withScope(GROUP.scope().withTypes("Paid"));
