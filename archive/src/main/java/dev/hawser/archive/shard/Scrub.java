@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.List;
@@ -47,13 +48,19 @@ public final class Scrub {
     /** Throws {@link StoreException} if it fails, and goes on from there at the next call. */
     public void read(ShardObjects objects) {
         PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
-        ArchivedLog log = new ArchivedLog(objects.cluster(), objects.base(certificate.statement().base()), pages,
-                pages);
+        Base base = objects.base(certificate.statement().base());
+        ArchivedLog log = new ArchivedLog(objects.cluster(), base, pages, pages);
         log.slot(Math.min(next, certificate.through()));
         while (bytes < SAMPLE_BYTES && next <= certificate.through()) {
             SealedBatch run = log.run(next);
             bytes += run.weight();
             next = run.end().index() + 1;
         }
+        requireHeads(objects, base);
+    }
+
+    /** Throws if the store has lost one. No reader would notice, since replicas have their own copies. */
+    public static void requireHeads(ShardObjects objects, Base base) {
+        base.kept().forEach(heads -> objects.read(heads.object(), 0, 1));
     }
 }

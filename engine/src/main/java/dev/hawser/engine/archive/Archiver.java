@@ -89,7 +89,7 @@ public final class Archiver {
         rewriter = new Rewriter(shards, proofs, publisher, lanes.rewrites);
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
         scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
-        trimming = new Trimming(shards, proofs, publisher, rewriter, lanes);
+        trimming = new Trimming(shards, proofs, publisher, rewriter, scrubber, lanes);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
     }
 

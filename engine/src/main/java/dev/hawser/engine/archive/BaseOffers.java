@@ -34,16 +34,18 @@ final class BaseOffers {
     private final Proofs proofs;
     private final WholeLooks looks;
     private final Keepers keepers;
+    private final Scrubber scrubber;
     private final ArchiveCopies copy;
     private final Map<Asker, Long> askedAt = new HashMap<>();
     private final Set<Asker> serving = new HashSet<>();
 
-    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks, Keepers keepers) {
+    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks, Keepers keepers, Scrubber scrubber) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
         this.looks = looks;
         this.keepers = keepers;
+        this.scrubber = scrubber;
         copy = new ArchiveCopies(set);
     }
 
@@ -61,6 +63,7 @@ final class BaseOffers {
         ArchiveCertificate certificate = newest != null && committedIsNewest && !ownBase
                 ? newest
                 : stored.certificate();
+        scrubber.onOffer(id, certificate.statement().base());
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
             set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));
         } else if (committedIsNewest) {

@@ -6,6 +6,7 @@ import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedLog.Piece;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.Draft;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.directory.Publisher;
@@ -18,6 +19,7 @@ import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.storage.StoredBase;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -76,7 +78,16 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
     public @Nullable Boolean get() {
         if (!begun) {
             begun = true;
-            Target owner = has(lost) ? null : owner();
+            if (has(lost)) {
+                return false;
+            }
+            // The volume of this replica's own base may be trimmed.
+            StoredBase own = loop.store.trims().base(objects.shard());
+            if (own != null && lost.equals(objects.baseName(own.base().digest()))) {
+                objects.store().put(lost, Content.of(own.base().toBytes()));
+                return has(lost);
+            }
+            Target owner = owner();
             if (owner == null) {
                 return false;
             }

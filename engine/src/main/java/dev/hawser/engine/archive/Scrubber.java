@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.Scrub;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
@@ -7,6 +8,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each minute, reads a little of what this node leads: a sample of one shard with its newest certificate, and the directory's next
- * few objects. So a store that loses objects is found out before they are needed, and they are written again. On the loop.
+ * few objects. So a store that loses objects is found out before they are needed, and they are written again. It also
+ * looks for the objects of a base that is on offer, since a member that misses one has no log to write it from. On the loop.
  */
 final class Scrubber {
     private static final long EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -30,6 +33,8 @@ final class Scrubber {
     private final Lane lane;
     /** By shard, a sample that has failed. It is read again until it reads, beside the new ones. */
     private final Map<Integer, Scrub> failing = new TreeMap<>();
+    /** By shard, the base that has been offered since the last look. */
+    private final Map<Integer, Hash> offered = new TreeMap<>();
     private Publisher.@Nullable Rereading directory;
     private long dueAt;
     private long retryAt;
@@ -41,11 +46,15 @@ final class Scrubber {
         this.rewriter = rewriter;
         this.lane = lane;
         dueAt = loop.now() + EVERY_NANOS;
-        retryAt = dueAt;
+        retryAt = loop.now();
     }
 
     void archiveMoved() {
         directory = null;
+    }
+
+    void onOffer(int shard, Hash base) {
+        offered.put(shard, base);
     }
 
     void eachSecond(List<HostedShard> leading) {
@@ -68,7 +77,17 @@ final class Scrubber {
         if (due || loop.now() - retryAt >= 0) {
             retryAt = loop.now() + RETRY_NANOS;
             List.copyOf(failing.values()).forEach(this::readSample);
+            offered.forEach(this::readOffered);
+            offered.clear();
         }
+    }
+
+    private void readOffered(int shard, Hash base) {
+        lane.run(shard, Urgency.REDUNDANCY, rewriter.<Boolean>watching(shard, () -> {
+            ShardObjects objects = shards.histories.objects(shard);
+            Scrub.requireHeads(objects, objects.base(base));
+            return true;
+        }, () -> 0), _ -> {});
     }
 
     private void readDirectory(Publisher.Rereading pass) {

@@ -48,13 +48,13 @@ final class Trimming {
     private boolean looking;
     private int hosted;
 
-    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Lanes lanes) {
+    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Scrubber scrubber, Lanes lanes) {
         this.set = set;
         loop = set.loop;
         trimmer = new Trimmer(set, publisher, rewriter, lanes);
         looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
         keepers = new Keepers(set, trimmer, looks);
-        offers = new BaseOffers(set, proofs, looks, keepers);
+        offers = new BaseOffers(set, proofs, looks, keepers, scrubber);
         leavers = new Leavers(set, looks, keepers);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, leavers::mayGo);

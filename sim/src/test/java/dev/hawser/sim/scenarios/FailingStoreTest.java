@@ -23,6 +23,7 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
@@ -136,8 +137,29 @@ class FailingStoreTest {
         });
     }
 
+    /** The leader has just started, so no sample is due for a minute. */
     @ParameterizedTest
-    @ValueSource(strings = {VOLUME, "shards/0/base-.*", "genesis/.*", "eras/.*/directory/.*",
+    @ValueSource(booleans = {true, false})
+    void whatAnEmptiedMemberStartsFromIsWrittenAgain(boolean losesBase) {
+        playArchived((s, _) -> {
+            keepNothing(s);
+            trimAll(s, 1);
+            s.run(10 * SECOND);
+            Machine emptied = followers(s).getFirst();
+            ShardObjects shard = new ShardObjects(s.world.archive, s.world.cluster(), 0);
+            Base base = shard.base(s.replica(emptied).log().archived().statement().base());
+            assertEquals(base.end().index(), trimmed(s.leader(members(s))));
+            String name = losesBase ? shard.baseName(base.digest()) : shard.name(base.kept().getLast().object());
+            byte[] lost = objects(s).remove(name);
+            emptied.wipe();
+            emptied.start();
+            s.within(30 * SECOND, "it has its shard again", () -> trimmed(emptied) > 0 && s.replica(emptied).answers());
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {VOLUME, "shards/0/base-.*", "shards/0/\\w{16}-2", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})
     void whatIsLostIsWrittenAgainThoughNoTrimIsDue(String object) {
         playArchived((s, _) -> {
