@@ -9,8 +9,11 @@
   - An upload to a folder looks again for its name before the rename, since no interrupt now ends one that hung in its sync.
   - A folder's stream is closed only between reads. The JDK's close would queue a real-time signal every 50 ms for as long as the read hangs.
   - A command that makes a folder an archive does so under the same deadline. It had none.
+- **What the first fix broke.** The tester read that S3's downloads and retries had stopped at the interrupt, so a trickle now never ended, and that a stream which opened too late stayed open.
+  Stores now ask between steps whether their call is still awaited (`StandIn.requireAwaited`), and a late stream is closed.
+  Tests: `S3RepliesTest.aTrickleThatWasGivenUpIsHungUpOn` and `GuardedStoreTest.aStreamThatOpensTooLateIsClosed`.
 - **Also read.** The other interrupts (an overdue reader, a node's stop) reach threads that only wait for their stand-in. The certificate's follower reads with `Files.readString`, whose channel ignores interrupts.
 - **Rejected.** Interrupting from a third thread: it frees nothing on a hard mount, and keeps one more thread and its signals for each hung call.
 - **Tests.** `GuardedStoreTest`'s store now hangs inside an interruptible channel, and six of its tests time out without the fix. `FolderStoreTest.aSlowUploadDoesNotReplaceWhatWasStoredMeanwhile`.
   The quiet close and the command's deadline need a mount that hangs, and have no test in the build.
-- **Cost.** A call to S3 that was given up makes its remaining tries, so a silent server keeps its thread for 60 s and not 20. One more `stat` for each upload to a folder.
+- **Cost.** One more `stat` for each upload to a folder.

@@ -177,6 +177,7 @@ public final class FolderStore implements ObjectStore {
 
         @Override
         public synchronized int read(byte[] into, int from, int length) throws IOException {
+            StandIn.requireAwaited();
             return in.read(into, from, length);
         }
 

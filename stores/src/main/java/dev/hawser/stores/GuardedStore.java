@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * interrupted. From then on it touches none of its caller's buffers.
  *
  * <p>A stand-in is never interrupted: whoever interrupts a thread in a file's channel waits until that thread's call returns.
+ * A store asks {@link StandIn#requireAwaited} instead.
  */
 final class GuardedStore implements ObjectStore {
     /** A call has a millisecond more for so many bytes. */
@@ -78,7 +80,25 @@ final class GuardedStore implements ObjectStore {
     @Override
     public InputStream open(String name, long offset) {
         String verb = "read " + name + " from";
-        return new Download(verb, call(verb, 0, () -> store.open(name, offset)));
+        CompletableFuture<InputStream> opened = new CompletableFuture<>();
+        try {
+            call(verb, 0, () -> opened.complete(store.open(name, offset)));
+        } catch (StoreException failure) {
+            var _ = opened.thenAccept(GuardedStore::closeUnawaited);
+            throw failure;
+        }
+        return new Download(verb, opened.resultNow());
+    }
+
+    private static void closeUnawaited(InputStream in) {
+        Thread.ofPlatform().daemon().start(new FutureTask<>(closing(in)));
+    }
+
+    private static Callable<Boolean> closing(InputStream in) {
+        return () -> {
+            in.close();
+            return true;
+        };
     }
 
     @Override
@@ -131,14 +151,10 @@ final class GuardedStore implements ObjectStore {
         /** Nobody waits for it after a failure, since it may have to wait for the read that was left behind. */
         @Override
         public void close() {
-            Callable<Boolean> close = () -> {
-                in.close();
-                return true;
-            };
             if (failed || closed) {
-                Thread.ofPlatform().daemon().start(new FutureTask<>(close));
+                closeUnawaited(in);
             } else {
-                call(verb, 0, close);
+                call(verb, 0, closing(in));
             }
         }
     }
@@ -152,10 +168,7 @@ final class GuardedStore implements ObjectStore {
         if (closed) {
             call.cancel(false);
         }
-        standIn.start(() -> {
-            call.run();
-            calls.remove(call);
-        });
+        standIn.start(call, () -> calls.remove(call));
         try {
             T result = call.get(millis, TimeUnit.MILLISECONDS);
             if (isTrial) {

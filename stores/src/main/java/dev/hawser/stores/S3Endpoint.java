@@ -105,6 +105,7 @@ final class S3Endpoint {
     }
 
     private static void backOff(int tries) throws InterruptedIOException {
+        StandIn.requireAwaited();
         try {
             Thread.sleep(ThreadLocalRandom.current().nextLong((long) BACKOFF_MILLIS * tries));
         } catch (InterruptedException e) {

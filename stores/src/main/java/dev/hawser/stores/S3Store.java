@@ -7,7 +7,6 @@ import dev.hawser.archive.store.StoreException.Kind;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -133,9 +132,7 @@ public final class S3Store implements ObjectStore {
 
         @Override
         public int read(byte[] bytes, int from, int length) throws IOException {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new InterruptedIOException("the read was given up");
-            }
+            StandIn.requireAwaited();
             int count = in.read(bytes, from, length);
             if (count < 0 && left > 0) {
                 throw new IOException("the connection closed in the middle of an object");

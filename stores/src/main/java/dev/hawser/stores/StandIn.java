@@ -1,9 +1,12 @@
 package dev.hawser.stores;
 
+import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +17,8 @@ public final class StandIn {
     private static final int IDLE_SECONDS = 10;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<StandIn> OF_THREAD = ThreadLocal.withInitial(StandIn::new);
+    /** On a stand-in's own thread, the call that it makes. */
+    private static final ScopedValue<Future<?>> CALL = ScopedValue.newInstance();
 
     private final AtomicLong cpuNanos = new AtomicLong();
     private ExecutorService thread = newThread();
@@ -45,8 +50,18 @@ public final class StandIn {
         };
     }
 
-    void start(Runnable call) {
-        thread.execute(call);
+    void start(FutureTask<?> call, Runnable afterwards) {
+        thread.execute(() -> {
+            ScopedValue.where(CALL, call).run(call);
+            afterwards.run();
+        });
+    }
+
+    /** For a store, between the steps of a call: throws if nobody waits for that any more. */
+    static void requireAwaited() throws InterruptedIOException {
+        if (CALL.isBound() && CALL.get().isCancelled()) {
+            throw new InterruptedIOException("the call was given up");
+        }
     }
 
     /** Later calls get a new thread. */

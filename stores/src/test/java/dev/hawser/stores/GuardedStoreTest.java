@@ -77,7 +77,15 @@ class GuardedStoreTest extends StoreContract {
 
         @Override
         public InputStream open(String name, long offset) {
+            if (name.equals("late")) {
+                hang();
+            }
             return new InputStream() {
+                @Override
+                public void close() {
+                    returned.release();
+                }
+
                 @Override
                 public int read() {
                     return 1;
@@ -124,6 +132,13 @@ class GuardedStoreTest extends StoreContract {
         mount.release();
         returned.acquire(2);
         assertArrayEquals(new byte[2], reused);
+    }
+
+    @Test
+    void aStreamThatOpensTooLateIsClosed() throws InterruptedException {
+        fails(Kind.UNAVAILABLE, () -> new GuardedStore(new Hanging(), SHORT).open("late", 0));
+        mount.release();
+        returned.acquire();
     }
 
     /** Its caller has filled the buffer with another volume by then. */

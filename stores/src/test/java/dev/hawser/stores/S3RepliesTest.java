@@ -21,14 +21,18 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 
 /** Replies that S3 documents, and that a real server will not give on request. */
@@ -102,6 +106,28 @@ class S3RepliesTest {
     void aPrefixThatIsScalingIsTriedAgain() {
         script.addAll(List.of(error(503, "SlowDown"), reply(206, "ab")));
         assertEquals('b', store.get("x", 0, 2)[1]);
+    }
+
+    @Test
+    @Timeout(60)
+    void aTrickleThatWasGivenUpIsHungUpOn() throws InterruptedException {
+        GuardedStore guarded = new GuardedStore(store, Duration.ofMinutes(5));
+        Semaphore hungUp = new Semaphore(0);
+        script.add(exchange -> {
+            guarded.close();
+            exchange.sendResponseHeaders(206, 1 << 20);
+            try {
+                while (true) {
+                    exchange.getResponseBody().write(0);
+                    exchange.getResponseBody().flush();
+                    LockSupport.parkNanos(10_000_000);
+                }
+            } finally {
+                hungUp.release();
+            }
+        });
+        assertEquals(Kind.UNAVAILABLE, failure(() -> guarded.get("x", 0, 1 << 20)));
+        hungUp.acquire();
     }
 
     @Test
