@@ -8,6 +8,7 @@
   as the window shrinks. That ends when the window is whole again.
 - **Tried.** Smaller fetches alone did not help 16 shards at 2 Mbit/s, since each append had 668 kB and is never parted. The window alone mended 4 Mbit/s and not 2, where a page of two appends takes over 5 s.
 - **Measured.** 40 MB of 2 kB events, one run each. 16 shards at 4 Mbit/s were read in 90 s, for 42 MB carried. At 2 Mbit/s 16 shards reached the link's rate after 30 s, and four after 80 s, of which 50 brought no event.
+  One client's 40 followers behind 50 Mbit/s, which a tester had also seen stop, got all their 192 MB in 80 s, for 442 MB carried. Nothing bounds their first pages together.
 - **Test.** `SlowPagesTest.anOverduePageKeepsItsRoomWhileTheLinkIsBusy` and `aFollowerOfFewShardsTakesThemInTurnOnceTheyHaveFilledTheLink`.
 - **Cost.** While other traffic keeps the client's link busy, a fetch from a shard that is down holds its room until its deadline, and pages are smaller for a few fetches afterwards.
 - **Left.** The first pages are still whole, and their copies must drain. By reading, one append that takes the link over 5 s is still copied. A node's followers for HTTP do not look at the link.
