@@ -284,7 +284,6 @@ class TrimmingTest {
         });
     }
 
-    /** AWS SDK 6580 and SeaweedFS 8800: an upload's reply is lost, and two leaders upload at once. */
     /** Damage holds the trim at the first volume, which it leaves with a later one's base. A newer volume takes in those heads. */
     @Test
     void aTableThatAnEarlierTrimHasReadIsReadAgainWithItsVolume() {
@@ -318,6 +317,7 @@ class TrimmingTest {
         });
     }
 
+    /** AWS SDK 6580 and SeaweedFS 8800: an upload's reply is lost, and two leaders upload at once. */
     @Test
     void lostRepliesAndTwoLeadersLeaveNoGapOrOverlap() {
         play(s -> {
