@@ -246,8 +246,13 @@ final class ElectionTimer {
         Quorum quorum = replica.electionQuorum();
         return mayLead() && peers.healthy(host.self())
                 && quorum.isMajority(peers::healthy)
-                && (isRecovered() || quorum.isEveryone(peers::reachable) || Terms.anyIsVouchedFor(replica))
+                && (isRecovered() || quorum.isEveryone(peers::reachable) || anyIsVouchedFor())
                 && Witnesses.of(replica).stream().allMatch(peers::reachable);
+    }
+
+    /** Their votes may then elect this replica, and none but it if its log is the best. */
+    private boolean anyIsVouchedFor() {
+        return replica.electors().members().stream().anyMatch(member -> host.peers().isVouchedFor(member.node()));
     }
 
     /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */

@@ -34,4 +34,9 @@ public interface Peers {
 
     /** Whether an operator's signed statement, checked here, vouches for this incarnation. */
     boolean vouched(int node, long incarnationId);
+
+    /** The same, for the node's present boot. */
+    default boolean isVouchedFor(int node) {
+        return vouched(node, boot(node));
+    }
 }

@@ -6,6 +6,9 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a replica comes to its term: only ever by a proof. */
@@ -40,16 +43,14 @@ final class Terms {
         return rejection;
     }
 
-    /** Whether a candidate may ask for this term though it is not the next: see {@link Host#recoveryTerm}. */
-    static boolean mayLeapTo(Replica replica, long term) {
-        return anyIsVouchedFor(replica) && term <= replica.host.lastRecoveryTerm();
-    }
-
-    /** Their votes may then elect this replica, and none but it if its log is the best. */
-    static boolean anyIsVouchedFor(Replica replica) {
-        Peers peers = replica.host.peers();
-        return replica.electors().members().stream()
-                .anyMatch(member -> peers.vouched(member.node(), peers.boot(member.node())));
+    /** Whether a candidate may ask for its term though it is not the next: see {@link Host#recoveryTerm}. */
+    static boolean mayLeapTo(Replica replica, Ballot ballot) {
+        Host host = replica.host;
+        // The ballot's voters, since an emptied member's own log may name none of them.
+        return ballot.term() <= host.lastRecoveryTerm()
+                && IntStream.of(ballot.electorate().generation(), ballot.electorate().next())
+                        .mapToObj(generation -> Objects.requireNonNull(host.membership().voters(replica.shard, generation)))
+                        .flatMap(List::stream).anyMatch(host.peers()::isVouchedFor);
     }
 
     /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */

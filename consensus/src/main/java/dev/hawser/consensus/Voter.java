@@ -22,7 +22,7 @@ final class Voter {
             return Rejection.NOT_MEMBER;
         }
         long claimedTerm = ballot.preVote() ? ballot.term() - 1 : ballot.term();
-        if (claimedTerm > voteRequest.provenTerm() && !Terms.mayLeapTo(replica, ballot.term())) {
+        if (claimedTerm > voteRequest.provenTerm() && !Terms.mayLeapTo(replica, ballot)) {
             return Rejection.UNPROVEN_TERM;
         }
         if (claimedTerm < replica.term()) {

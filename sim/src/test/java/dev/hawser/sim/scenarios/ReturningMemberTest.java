@@ -217,6 +217,25 @@ class ReturningMemberTest {
         });
     }
 
+    /** The emptied ones know only the founding members, of whom none is vouched for. */
+    @Test
+    void vouchedNewcomersVoteForALeap() {
+        Stage.play(Shape.plain(9, 3, 1), s -> {
+            List<Machine> lost = List.of(s.d, s.e);
+            Machine away = s.nodes.get(5);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(6), s.nodes.get(7), s.nodes.get(8)));
+            s.recover();
+            s.operator.move(0, Stage.ids(s.d, s.e, away));
+            s.until("the move is joint", () -> s.replica(s.a).log().configuration().joint());
+            s.endChecks();
+            away.kill();
+            lost.forEach(Machine::wipe);
+            acceptLoss(s, lost, lost);
+            assertEquals(2, s.commit(s.a, s.b, s.c, s.d, s.e).version());
+            s.endsDown();
+        });
+    }
+
     /** Its term is later than the recalled shard's, and was proved by members whose word no longer counts. */
     @Test
     void soIsAMemberOfAShardThatWasRecalledWithoutIt() {
