@@ -49,7 +49,8 @@ final class Terms {
         // The ballot's voters, since an emptied member's own log may name none of them.
         return ballot.term() <= host.lastRecoveryTerm()
                 && IntStream.of(ballot.electorate().generation(), ballot.electorate().next())
-                        .mapToObj(generation -> Objects.requireNonNull(host.membership().voters(replica.shard, generation)))
+                        .mapToObj(generation -> Objects
+                                .requireNonNull(host.membership().voters(replica.shard, generation)))
                         .flatMap(List::stream).anyMatch(host.peers()::isVouchedFor);
     }
 

@@ -58,7 +58,10 @@ public final class FeedBatch {
         return cursor;
     }
 
-    /** Whether more events may be waiting. A page without more holds all that was committed when it was asked for. */
+    /**
+     * Whether more events may be waiting. A page without more holds all that was committed when it was asked for. After a
+     * follower's batch without more, it has returned all that was committed when it began.
+     */
     public boolean more() {
         return more;
     }

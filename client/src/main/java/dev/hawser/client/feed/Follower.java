@@ -143,7 +143,8 @@ public final class Follower implements AutoCloseable {
         if (held.isEmpty() && !closed) {
             requireOpenClient();
         }
-        FeedBatch batch = new FeedBatch(delivered.copy(), List.copyOf(held), !due.isEmpty());
+        FeedBatch batch = new FeedBatch(delivered.copy(), List.copyOf(held),
+                !closed && progress.stream().anyMatch(Progress::mayHaveMore));
         held.forEach(slice -> delivered.moveTo(slice.end()));
         held.clear();
         fetchDue();

@@ -19,6 +19,7 @@ final class Progress {
     private long proofDueAt = System.nanoTime();
     /** The last try at a proof found a backlog, so the next comes as soon as that is fetched. */
     private boolean proofOwed;
+    private boolean hadMore;
 
     private boolean asking;
     private long askedAtNanos;
@@ -50,6 +51,7 @@ final class Progress {
     void answered(Slice page, boolean fetched) {
         asking = false;
         failure = null;
+        hadMore = page.more();
         long now = System.nanoTime();
         boolean proven = !page.more() && (waitMillis == 0 || page.bare());
         if (proven) {
@@ -68,6 +70,11 @@ final class Progress {
     @Nullable
     Instant currentAt() {
         return currentAt;
+    }
+
+    /** Whether events are known to wait, or some from before the follower began may. */
+    boolean mayHaveMore() {
+        return hadMore || currentAt == null;
     }
 
     Reply.@Nullable Failure trouble(long now) {

@@ -70,6 +70,23 @@ class FeedOutageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 64})
+    void aFollowerSaysThatThereIsMoreUntilItHasReturnedItsBacklog(int width) {
+        FakeShards shards = new FakeShards(width);
+        shards.range.shards().stream().map(shards::streamOn)
+                .forEach(stream -> IntStream.range(0, 30).forEach(entry -> shards.append("acme", stream, 200)));
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            int events = 0;
+            for (boolean more = true; more;) {
+                FeedBatch batch = follower.next(Duration.ofMillis(1));
+                events += batch.events().size();
+                more = batch.more();
+            }
+            assertEquals(width * 6000, events);
+        }
+    }
+
     @Test
     void aFollowerThatIsCatchingUpReadsOnBesideShardsThatGoDown() throws InterruptedException {
         FakeShards shards = new FakeShards(64);

@@ -35,6 +35,7 @@ final class EventStream implements Response.Chunks {
     private static final int ID_BYTES_A_SHARD = 14;
     /** A page has room for so many of its cursors' worth of events, since it carries that twice. */
     private static final int CURSORS_A_PAGE = 8;
+    private static final Duration PROOF_WAIT = Duration.ofSeconds(1);
 
     private final Follower follower;
     private final FeedLease lease;
@@ -49,6 +50,8 @@ final class EventStream implements Response.Chunks {
     /** What is left of the last batch, in pieces that each end with a message. */
     private final ArrayDeque<Supplier<CompletableFuture<List<ByteBuffer>>>> unsent = new ArrayDeque<>();
     private boolean ended;
+    /** The last page said that there is more. The proof that there is none may come with no event. */
+    private boolean saidMore;
 
     /** @param keyCheck is refused once the reader's key can no longer be honoured */
     EventStream(Follower follower, FeedLease lease, FeedScope scope, int width, int pageEvents,
@@ -128,10 +131,10 @@ final class EventStream implements Response.Chunks {
 
     private CompletableFuture<List<ByteBuffer>> nextBatch() {
         lease.sent();
-        return follower.nextAsync(heartbeat).thenComposeAsync(batch -> {
+        return follower.nextAsync(saidMore ? PROOF_WAIT : heartbeat).thenComposeAsync(batch -> {
             lease.handedOver(batch.events());
             List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
-            if (batch.events().isEmpty()) {
+            if (batch.events().isEmpty() && (!saidMore || batch.more())) {
                 return CompletableFuture.completedFuture(remark.isEmpty() ? text(": idle\n\n") : remark);
             }
             queue(batch);
@@ -150,24 +153,30 @@ final class EventStream implements Response.Chunks {
 
     private void queue(FeedBatch batch) {
         List<StoredEvent> events = batch.events();
-        if (inPages) {
+        saidMore = inPages && batch.more();
+        if (events.isEmpty()) {
+            unsent.add(() -> CompletableFuture.completedFuture(page(batch.cursor(), events, false)));
+        } else if (inPages) {
             // Each in its turn: the cursors of many short pages would outgrow the reader's reservation.
             EventJson.cut(events, pageEvents, pageBytes, framing).forEach(
                     piece -> unsent.add(() -> CompletableFuture.supplyAsync(() -> page(batch, piece), encoder)));
-            return;
+        } else {
+            EventJson
+                    .pieces(events, PIECE_BYTES, framing,
+                            (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
+                                    .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
+                    .forEach(piece -> unsent.add(() -> CompletableFuture.completedFuture(List.of(piece))));
         }
-        EventJson
-                .pieces(events, PIECE_BYTES, framing,
-                        (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
-                                .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
-                .forEach(piece -> unsent.add(() -> CompletableFuture.completedFuture(List.of(piece))));
     }
 
     private static List<ByteBuffer> page(FeedBatch batch, EventJson.Piece piece) {
         boolean last = piece.to() == batch.events().size();
         String cursor = last ? batch.cursor() : batch.cursorAfter(piece.to() - 1);
-        return message("id: " + cursor, FeedEndpoints.page(batch.events().subList(piece.from(), piece.to()), cursor,
-                !last || batch.more(), EventJson.Breaks.DATA_LINES));
+        return page(cursor, batch.events().subList(piece.from(), piece.to()), !last || batch.more());
+    }
+
+    private static List<ByteBuffer> page(String cursor, List<StoredEvent> events, boolean more) {
+        return message("id: " + cursor, FeedEndpoints.page(events, cursor, more, EventJson.Breaks.DATA_LINES));
     }
 
     private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {

@@ -20,6 +20,7 @@ import dev.hawser.pools.Resource;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,6 +79,19 @@ class LongCallsTest implements Backend {
                 .rest();
         assertTrue(text(stream.next().join()).length() < 64 << 10);
         assertTrue(pools.get(Resource.BYTES).used() > (long) HttpLimits.COPIES * events * messageBytes);
+        stream.close();
+    }
+
+    @Test
+    void theStreamOfAllTenantsSaysThatThereIsNoMoreOnceItHasSentAll() {
+        events = 3000;
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofAllTenants()).serve(call("/v1/feed", "", new AtomicBoolean(true))).join().rest();
+        StringBuilder sent = new StringBuilder();
+        for (String piece = ""; !piece.contains("\"more\":false"); sent.append(piece)) {
+            piece = text(stream.next().join());
+        }
+        assertTrue(sent.indexOf("\"version\":3000,") > 0);
         stream.close();
     }
 
@@ -166,6 +180,7 @@ class LongCallsTest implements Backend {
                     0, saves.size(), "", 1);
             case Request.Feed _ when outages.getAndDecrement() > 0 -> Reply.Failure.of(ErrorCode.UNAVAILABLE, "down");
             case Request.Feed feed -> page(feed);
+            case Request.Routes _ -> new Reply.Routes(1, List.of(), Collections.nCopies(width, List.of(1)));
             default -> new Reply.Located(new ShardRange(0, width, width));
         };
     }
