@@ -217,7 +217,8 @@ public final class Follower implements AutoCloseable {
             expect(slot, answer);
         } else {
             fetching -= late.size() < FeedShards.WINDOW && late.add(slot) ? 1 : 0;
-            while (!due.isEmpty()) {
+            // Each once: a feed that has become narrow again puts them back.
+            for (int left = due.size(); left > 0 && !due.isEmpty(); left--) {
                 awaitEvents(due.remove());
             }
         }

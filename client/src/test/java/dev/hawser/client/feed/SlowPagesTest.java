@@ -10,6 +10,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
 import dev.hawser.testkit.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -62,9 +63,34 @@ class SlowPagesTest {
 
     @Test
     void aFollowerOfFewShardsTakesThemInTurnOnceTheyHaveFilledTheLink() throws InterruptedException {
+        Follower follower = crowdedFollower(new FakeShards(4), new BusyLink());
+        assertEquals(1, onTheLink.size());
+        follower.close();
+    }
+
+    /** The reader takes nothing, so that its shards wait for room. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aFetchThatIsOverdueOnceTheLinkIsFastAgainStopsNothing() throws InterruptedException {
         FakeShards few = new FakeShards(4);
-        few.range.shards().forEach(shard -> few.append("acme", few.streamOn(shard), 1));
         BusyLink link = new BusyLink();
+        Follower follower = crowdedFollower(few, link);
+        for (int unanswered = 0; onTheLink.size() > unanswered; unanswered = 1) {
+            Fetch fetch = onTheLink.remove(unanswered);
+            fetch.reply.complete(few.send(fetch.request).join());
+            runTasks();
+        }
+        link.busy = false;
+        link.passTime();
+        assertTrue(follower.next(Duration.ZERO).more());
+        assertTrue(onTheLink.size() > 1, "it reads on");
+        follower.close();
+    }
+
+    private Follower crowdedFollower(FakeShards few, BusyLink link) throws InterruptedException {
+        few.range.shards()
+                .forEach(
+                        shard -> IntStream.range(0, 20).forEach(entry -> few.append("acme", few.streamOn(shard), 500)));
         CompletableFuture<Follower> opened = new Feeds(overTheLink(few), "key", "c", link).followAsync(ACME, null);
         link.passTime();
         List<Fetch> all = List.copyOf(onTheLink);
@@ -73,8 +99,7 @@ class SlowPagesTest {
         Thread.sleep(Progress.OVERDUE_MILLIS + 100);
         all.forEach(fetch -> fetch.reply.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the link is full")));
         IntStream.range(0, 10).forEach(round -> link.passTime());
-        assertEquals(1, onTheLink.size());
-        opened.join().close();
+        return opened.join();
     }
 
     @Test
