@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The directory and every node's report, gathered at about one time. */
 public final class ClusterStatus {
+    private static final Comparator<ReplicaStatus> BEST_FIRST = Comparator.comparingLong(ReplicaStatus::commit)
+            .thenComparingLong(ReplicaStatus::last).reversed();
+
     private final DirectoryView directory;
     private final Map<Integer, NodeStatus> reports;
     private final Map<Integer, String> silent;
@@ -129,7 +132,8 @@ public final class ClusterStatus {
 
     /**
      * If a shard has lost a majority, and a former or future member may have a better copy than any voter: all the nodes
-     * with a copy, the best first. Otherwise none.
+     * with a copy, the best first. Otherwise none. An unfinished copy that is ahead of all comes alone: it cannot lead until its
+     * own loss is accepted, and no other should.
      */
     public List<Integer> holdersToRecall(ShardStatus shard) {
         if (shard.id() == Shards.DIRECTORY || !shard.hasLostAMajority()) {
@@ -138,16 +142,31 @@ public final class ClusterStatus {
         Map<Integer, ReplicaStatus> copies = new TreeMap<>();
         // A node that has yet to hear of the move still has its copy among its replicas.
         reports.forEach((node, report) -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
-                .filter(replica -> replica.shard() == shard.id() && replica.isCopy())
+                .filter(replica -> replica.shard() == shard.id() && replica.last() > 0)
                 .forEach(replica -> copies.put(node, replica)));
+        List<Integer> ahead = unfinishedAhead(copies, shard.placement().current());
+        if (!ahead.isEmpty()) {
+            return ahead;
+        }
+        copies.values().removeIf(copy -> !copy.isCopy());
         boolean better = copies.values().stream().anyMatch(copy -> shard.placement().current().stream()
                 .map(shard.replicas()::get).filter(Objects::nonNull)
                 .noneMatch(own -> own.commit() >= copy.commit() && own.last() >= copy.last()));
         return !better
                 ? List.of()
-                : copies.entrySet().stream().sorted(Map.Entry.comparingByValue(Comparator
-                        .comparingLong(ReplicaStatus::commit).thenComparingLong(ReplicaStatus::last).reversed()))
+                : copies.entrySet().stream().sorted(Map.Entry.comparingByValue(BEST_FIRST))
                         .limit(Shards.MAX_MEMBERS).map(Map.Entry::getKey).toList();
+    }
+
+    /** The node with the best unfinished copy, if that has more than each whole copy and each voter's log. */
+    private static List<Integer> unfinishedAhead(Map<Integer, ReplicaStatus> logs, List<Integer> voters) {
+        List<ReplicaStatus> rivals = logs.entrySet().stream()
+                .filter(log -> log.getValue().isCopy() || voters.contains(log.getKey())).map(Map.Entry::getValue)
+                .toList();
+        return logs.entrySet().stream()
+                .filter(log -> rivals.stream().allMatch(
+                        rival -> log.getValue().last() > rival.last() && log.getValue().commit() >= rival.commit()))
+                .sorted(Map.Entry.comparingByValue(BEST_FIRST)).limit(1).map(Map.Entry::getKey).toList();
     }
 
     /** Whether a shard stays without a leader until a node is started, or vouched for. */

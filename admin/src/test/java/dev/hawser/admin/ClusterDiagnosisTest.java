@@ -38,6 +38,8 @@ import org.junit.jupiter.api.Test;
 
 class ClusterDiagnosisTest {
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
+    /** The nodes whose logs do not end at entry 1. */
+    private final Map<Integer, Long> logEnds = new HashMap<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
     private final Set<Integer> stuck = new HashSet<>();
@@ -76,7 +78,7 @@ class ClusterDiagnosisTest {
                         recoveryStatuses.getOrDefault(node.id(), RecoveryStatus.RECOVERED),
                         leader == node.id() && (shard == Shards.DIRECTORY || full.size() < 3),
                         Configuration.founding(voters),
-                        1, 1);
+                        logEnds.getOrDefault(node.id(), 1L), logEnds.getOrDefault(node.id(), 1L));
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
                     topology.shardPeers(node.id()).stream()
@@ -113,6 +115,38 @@ class ClusterDiagnosisTest {
                 "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from either side of a move is left on node 4."
                         + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
                 outage.advice(false));
+    }
+
+    @Test
+    void anUnfinishedCopyIsRecalledIfItIsTheBest() {
+        topology = topology(7, 1);
+        List<Integer> voters = topology.placement(0).current();
+        List<Integer> newcomers = IntStream.rangeClosed(1, 7).filter(node -> !voters.contains(node)).boxed().toList();
+        int first = newcomers.getFirst();
+        int second = newcomers.getLast();
+        edit(edit -> edit.place(new Change.Place(0, 0, List.of(voters.getFirst(), first, second))));
+        restart(RecoveryStatus.EMPTY, 1, 2, 3, 4, 5, 6, 7);
+        voters.forEach(node -> logEnds.put(node, 0L));
+        logEnds.putAll(Map.of(first, 5L, second, 9L));
+        assertEquals(List.of(second), holders());
+
+        recoveryStatuses.remove(first);
+        assertEquals(List.of(second), holders());
+        logEnds.put(first, 9L);
+        assertEquals(List.of(first), holders(), "a whole copy that has as much comes first");
+
+        logEnds.putAll(Map.of(first, 5L, voters.getFirst(), 9L));
+        assertEquals(List.of(), holders(), "and so does a voter's");
+
+        logEnds.put(voters.getFirst(), 0L);
+        edit(edit -> edit.recall(new Change.Recall(0, 1, List.of(second))));
+        assertEquals(List.of(), holders());
+        assertTrue(Outage.of(status(), status().shard(0)).advice(false).endsWith("--accept-loss " + second + "`."));
+    }
+
+    private List<Integer> holders() {
+        ClusterStatus status = status();
+        return status.holdersToRecall(status.shard(0));
     }
 
     @Test
