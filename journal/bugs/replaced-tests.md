@@ -162,3 +162,24 @@ It also ran four tests with their fixes taken out. Each passes with its fix.
 
 Nobody else has checked its own changes. In `CutOffTest` the known bug's scenario is now an ordinary test at level 3, and expected to fail at level 2.
 The pair's test runs at both levels. `HttpCluster`'s keys name the entry that issued them, as real ones do.
+
+## A sixth check, by another model
+
+It read every changed or removed line of the tests, the simulator and the planted bugs from `9afa467e` to `682f99b4`. No test or planted bug was deleted, and no seed was changed.
+
+| Test | Had become | Now |
+|---|---|---|
+| `CutOffTest.nodesThatAreCutOffDoNotCallANewKeyUnknown` | Unchanged, but level 3 now asks the directory, so it no longer reached the rule that lower levels still use. | It runs at levels 2 and 3. |
+
+| As strict, or stricter | Why |
+|---|---|
+| `CutOffTest`, the pair and the slow peer | The same steps, waits and bound of 0.6 s. The pair runs at both levels. The known bug is an assertion at level 3, and keeps its symptom at level 2. |
+| `HttpCluster.key` | The key names the entry that issued it. Every node has that entry before the key is returned, so no refusal can turn into a wait. |
+| `ReturningMemberTest` | The vouches moved to a method, with the same nodes, order and waits. |
+| `ClusterDiagnosisTest`, `LostMajorityTest` | Other words, matched as exactly as before |
+| `ArchiveProceduresTest`, a move's first copy | The read must now succeed at each node. The known bug is left only after a restart, with the same symptom. |
+| `GuardedStoreTest` | Its hung call now also holds up an interrupter. The trickle's test closes no stream, so the new permit in `close` cannot end its wait. |
+| `SlowPagesTest`, `MockCluster`, `Stage`, `FailingStoreTest`, `Liar` | Shared fixtures, one more case, or more messages to lie in |
+| Four planted bugs | Three follow their code. `call-a-new-key-unknown` is now of level 3, and its old change is `call-a-new-key-unknown-at-level-two`. |
+
+Nobody else has checked its own changes: that level, and logs of other lengths in `ClusterDiagnosisTest`'s fixture, whose default is as it was.

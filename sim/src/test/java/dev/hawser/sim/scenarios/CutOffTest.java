@@ -33,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
 class CutOffTest {
@@ -66,11 +68,12 @@ class CutOffTest {
         });
     }
 
-    @Test
-    void nodesThatAreCutOffDoNotCallANewKeyUnknown() {
+    @ParameterizedTest
+    @ValueSource(ints = {Build.SECOND_LEVEL, Build.THIRD_LEVEL})
+    void nodesThatAreCutOffDoNotCallANewKeyUnknown(int level) {
         for (int cut = 1; cut <= 2; cut++) {
             int nodes = cut;
-            Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            Stage.play(1, Shape.plain(5, 5, 1), level, s -> {
                 String token = s.commit().token();
                 s.settle();
                 s.isolate(List.of(s.e, s.d).subList(0, nodes).toArray(Machine[]::new));
