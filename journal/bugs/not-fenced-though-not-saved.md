@@ -6,4 +6,4 @@
 - **Fix.** If someone has written in its name since the ticket was made, it looks for an event that it is past in a shard which that write left to others.
 - **Not chosen.** The shards in the ticket: nodes of `b6150dae` would refuse it during the upgrade.
 - **Test.** `TicketTest.aBatchIsFencedOnlyIfALateTryHasHandedItsShardsOn`.
-- **Cost.** One more read of the position after a lost reply. If that look fails, the batch is not fenced, and those events come twice.
+- **Cost.** One more read of the position after a lost reply.

@@ -388,13 +388,12 @@ public final class Worker implements AutoCloseable {
         if (wroteAt <= lookout.seenAt(id)) {
             return false;
         }
-        try {
-            Positions.Held last = Feeds.await(positions.read(group.name(), wroteAt));
-            return isPastAnEvent(last, slot -> !last.roster().owns(id, slot));
-        } catch (HawserException unreadable) {
-            // Those events come again in any case, while a fence would undo a batch that may be saved.
-            return false;
-        }
+        return isPastAnEventOfOthers(Feeds.await(positions.read(group.name(), wroteAt)));
+    }
+
+    /** It throws if it cannot tell, since a guess could save half of a batch that a resent ticket is then told is fenced. */
+    private boolean isPastAnEventOfOthers(Positions.Held held) {
+        return isPastAnEvent(held, slot -> !held.roster().owns(id, slot));
     }
 
     private boolean isPastAnEvent(Positions.Held held, IntPredicate slots) {
@@ -415,10 +414,13 @@ public final class Worker implements AutoCloseable {
     private boolean wasSaved(long version) {
         Positions.Held last = positions.lastWith(group.name(), id, lookout.seenAt(id), version);
         try {
-            return last != null && !isPastAnEvent(last, slot -> last.roster().owns(id, slot));
+            if (last == null || isPastAnEvent(last, slot -> last.roster().owns(id, slot))) {
+                return false;
+            }
         } catch (HawserException behindAndUnreadable) {
             return false;
         }
+        return !roster.equals(Roster.NONE) || !isPastAnEventOfOthers(last);
     }
 
     /** Those of some slots in which this worker is past the saved cursor. */

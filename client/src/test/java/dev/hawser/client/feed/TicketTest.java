@@ -153,6 +153,28 @@ class TicketTest extends GroupFixture {
         assertEquals(late, step(GROUP, holding).fenced);
     }
 
+    /** The last shards are those that are handed on. Each verdict's reply but the last is lost. */
+    @Test
+    void aTicketWhoseShardWasHandedOnGetsOneVerdictHoweverOftenItIsSent() {
+        Step joined = step(GROUP, null);
+        int handed = joined.shards.stream()
+                .filter(shard -> shard != shards.range.shardOf(Limits.POSITION_PREFIX + "mailer"))
+                .reduce((first, last) -> last)
+                .orElseThrow();
+        shards.append("acme", shards.streamOn(handed), 1);
+        Step holding = step(GROUP, joined);
+        step(GROUP, null);
+        step(GROUP, joined);
+
+        shards.deadShard = handed;
+        int written = saves.size();
+        assertEquals(ErrorCode.UNAVAILABLE, refusal(GROUP, holding));
+        assertEquals(written, saves.size());
+        shards.deadShard = -1;
+        assertTrue(step(GROUP, holding).fenced);
+        assertTrue(step(GROUP, holding).fenced);
+    }
+
     @Test
     void aBusyWorkersLookGoesOnFromStepToStep() {
         Group paid = GROUP.withScope(GROUP.scope().withTypes("Paid"));
