@@ -144,6 +144,9 @@ public final class ClusterStatus {
         reports.forEach((node, report) -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
                 .filter(replica -> replica.shard() == shard.id() && replica.last() > 0)
                 .forEach(replica -> copies.put(node, replica)));
+        // A log that lacks a move is behind one that has it, however long: the rest was given up at an earlier loss.
+        int newest = copies.values().stream().mapToInt(copy -> copy.configuration().generation()).max().orElse(0);
+        copies.values().removeIf(copy -> copy.configuration().generation() < newest);
         List<Integer> ahead = unfinishedAhead(copies, shard.placement().current());
         if (!ahead.isEmpty()) {
             return ahead;
@@ -151,7 +154,8 @@ public final class ClusterStatus {
         copies.values().removeIf(copy -> !copy.isCopy());
         boolean better = copies.values().stream().anyMatch(copy -> shard.placement().current().stream()
                 .map(shard.replicas()::get).filter(Objects::nonNull)
-                .noneMatch(own -> own.commit() >= copy.commit() && own.last() >= copy.last()));
+                .noneMatch(own -> own.configuration().generation() == newest && own.commit() >= copy.commit()
+                        && own.last() >= copy.last()));
         return !better
                 ? List.of()
                 : copies.entrySet().stream().sorted(Map.Entry.comparingByValue(BEST_FIRST))

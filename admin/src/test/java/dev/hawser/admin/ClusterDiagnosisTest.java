@@ -40,6 +40,8 @@ class ClusterDiagnosisTest {
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
     /** The nodes whose logs do not end at entry 1. */
     private final Map<Integer, Long> logEnds = new HashMap<>();
+    /** The nodes whose logs have the first move. */
+    private final Set<Integer> moved = new HashSet<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
     private final Set<Integer> stuck = new HashSet<>();
@@ -77,7 +79,10 @@ class ClusterDiagnosisTest {
                 return new ReplicaStatus(shard, leader, term,
                         recoveryStatuses.getOrDefault(node.id(), RecoveryStatus.RECOVERED),
                         leader == node.id() && (shard == Shards.DIRECTORY || full.size() < 3),
-                        Configuration.founding(voters),
+                        moved.contains(node.id())
+                                ? new Configuration(1, voters, 1, voters, false,
+                                        Configuration.founding(voters).members())
+                                : Configuration.founding(voters),
                         logEnds.getOrDefault(node.id(), 1L), logEnds.getOrDefault(node.id(), 1L));
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
@@ -142,6 +147,22 @@ class ClusterDiagnosisTest {
         edit(edit -> edit.recall(new Change.Recall(0, 1, List.of(second))));
         assertEquals(List.of(), holders());
         assertTrue(Outage.of(status(), status().shard(0)).advice(false).endsWith("--accept-loss " + second + "`."));
+    }
+
+    @Test
+    void aLongerLogThatLacksAMoveIsNotRecalled() {
+        topology = topology(7, 1);
+        List<Integer> voters = topology.placement(0).current();
+        int outsider = IntStream.rangeClosed(1, 7).filter(node -> !voters.contains(node)).findFirst().orElseThrow();
+        edit(edit -> edit.place(new Change.Place(0, 0, List.of(voters.getFirst(), outsider))));
+        voters.subList(1, 5).forEach(node -> {
+            restart(RecoveryStatus.EMPTY, node);
+            logEnds.put(node, 0L);
+        });
+        logEnds.put(outsider, 40L);
+        assertEquals(List.of(outsider, voters.getFirst()), holders());
+        moved.add(voters.getFirst());
+        assertEquals(List.of(), holders());
     }
 
     private List<Integer> holders() {
