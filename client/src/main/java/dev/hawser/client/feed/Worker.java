@@ -325,7 +325,8 @@ public final class Worker implements AutoCloseable {
         if (!joined) {
             Feeds.await(Opening.check(shards, saved, scheduler));
         }
-        return ahead(saved, this::owns).noneMatch(outages::isOut)
+        // A shard that may be only slow is waited for if going back would repeat events.
+        return ahead(saved, this::owns).noneMatch(unsaved ? outages::isDown : outages::isOut)
                 && Opening.confirms(shards, ahead(saved, this::owns).mapToObj(done::place).toList());
     }
 

@@ -23,6 +23,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerTest extends GroupFixture {
     @Test
@@ -277,6 +279,42 @@ class WorkerTest extends GroupFixture {
         assertEquals(shards.append("acme", shards.streamOn(worker.shards().get(1)), 3),
                 worker.next(Duration.ZERO).events());
         assertEquals(0, room.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardWhoseProbeIsQueuedIsWaitedForBeforeASave(boolean restored) {
+        Worker worker = join();
+        int slow = worker.shards().get(0);
+        shards.append("acme", shards.streamOn(slow), 3);
+        assertEquals(3, worker.next(Duration.ZERO).events().size());
+        shards.silent.add(slow);
+        shards.append("acme", shards.streamOn(worker.shards().stream().filter(shard -> shard != slow).findFirst()
+                .orElseThrow()), 1);
+        assertEquals(1, worker.next(Duration.ZERO).events().size());
+        // The probe is still on its way, and what is asked from now on is answered.
+        shards.silent.clear();
+        if (restored) {
+            int written = saves.size();
+            shards.restore(slow, 0);
+            assertEquals(ErrorCode.BAD_TOKEN, assertThrows(HawserException.class, worker::save).code());
+            assertEquals(written, saves.size());
+        } else {
+            assertTrue(worker.save());
+            assertEquals(List.of(),
+                    feeds.page(GROUP.scope(), feeds.positions("acme").load("mailer").cursor(), 10).events());
+        }
+    }
+
+    @Test
+    void onceProbesHaveComeLateASlowPageIsFetchedOnlyOnce() {
+        Worker worker = join();
+        String stream = shards.streamOn(worker.shards().get(0));
+        delayMillis = 1500;
+        assertEquals(shards.append("acme", stream, 1), worker.next(Duration.ofSeconds(30)).events());
+        int before = shards.pagesServed.get();
+        assertEquals(shards.append("acme", stream, 1), worker.next(Duration.ofSeconds(30)).events());
+        assertEquals(1, shards.pagesServed.get() - before);
     }
 
     @Test
