@@ -79,6 +79,19 @@ class BadInputIT {
     }
 
     @Test
+    void closedStreams() throws Exception {
+        for (String words : List.of("import -", "append acme s --format binary", "tenant create --from -")) {
+            hawser.shell("hawser " + words + " <&-", new byte[0]).fails(2, "standard input is closed");
+        }
+        // What could not be printed must not pass for delivered.
+        String read = "hawser read acme s --position unprinted";
+        assertEquals(1, hawser.shell(read + " <&- >&- 2>&-", new byte[0]).exitCode());
+        assertEquals(1, hawser.shell(read + " <&- >&-", new byte[0]).exitCode());
+        hawser.shell(read + " >&-", new byte[0]).fails(1, "Bad file descriptor");
+        assertTrue(hawser.shell(read + " <&- 2>&-", new byte[0]).ok().out().contains("kept"));
+    }
+
+    @Test
     void badEvents() throws Exception {
         hawser.pipe("{\"amount\": 120,\n}", "append", "acme", "s").fails(1, "not valid JSON: line 2");
         hawser.pipe(new byte[Limits.APPEND_BYTES + 1], "append", "acme", "s").fails(1, "too large");

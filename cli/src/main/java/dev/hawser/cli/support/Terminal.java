@@ -73,7 +73,11 @@ public final class Terminal {
         return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
 
+    /** Refuses if the process was started without standard input, which only the launcher can tell. */
     public InputStream in() {
+        if (ofProcess && Boolean.getBoolean("hawser.input-closed")) {
+            throw CliException.usage("standard input is closed; pipe the input in, or redirect it from a file");
+        }
         return in;
     }
 
