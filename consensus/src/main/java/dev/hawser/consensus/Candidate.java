@@ -24,7 +24,7 @@ final class Candidate {
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
-    /** The {@linkplain Host#recoveryTerm term} that it asks for, once pre-votes have shown that it needs a vouch. */
+    /** The {@linkplain Host#recoveryTerm term} that it asks for, once pre-votes have shown that this is a recovery. */
     private long leap;
 
     Candidate(Replica replica) {
@@ -59,7 +59,7 @@ final class Candidate {
         if (electing == null || !votes.keySet().containsAll(witnesses()) || passesOverACopy()) {
             return;
         }
-        if (ballot.preVote() && leap == 0 && host.recoveryTerm() > ballot.term() && needsAVouch()) {
+        if (ballot.preVote() && leap == 0 && host.recoveryTerm() > ballot.term() && mayHaveLostTerms()) {
             leap = host.recoveryTerm();
             ballot = preBallot();
             votes.clear();
@@ -119,9 +119,10 @@ final class Candidate {
                         .isEveryone(node -> votes.containsKey(node) || !host.peers().reachable(node));
     }
 
-    /** Otherwise recovered members elect, or everyone does, and no log is passed over. */
-    private boolean needsAVouch() {
-        return !recoveredAreAMajority() && !replica.electionQuorum().isEveryone(votes::containsKey);
+    /** It goes on from before a move, or on vouches in place of an absent member's vote. */
+    private boolean mayHaveLostTerms() {
+        return replica.isSuperseded()
+                || (!recoveredAreAMajority() && !replica.electionQuorum().isEveryone(votes::containsKey));
     }
 
     private boolean recoveredAreAMajority() {

@@ -247,7 +247,7 @@ final class ElectionTimer {
         return mayLead() && peers.healthy(host.self())
                 && quorum.isMajority(peers::healthy)
                 && (isRecovered() || quorum.isEveryone(peers::reachable) || anyIsVouchedFor())
-                && Witnesses.of(replica).stream().allMatch(peers::reachable);
+                && Witnesses.of(replica).stream().allMatch(peers::reachable) && host.mayGoOnFrom(replica);
     }
 
     /** Their votes may then elect this replica, and none but it if its log is the best. */

@@ -84,6 +84,9 @@ public interface Host {
     /** Whether every node of the cluster takes a term that a settled generation has opened on a log from before it. */
     boolean mayResume();
 
+    /** False for a log that lacks the first entry of the cluster's last restore: no later restore would take its history. */
+    boolean mayGoOnFrom(Replica replica);
+
     /** {@link Configuration#hasFewVoters}, by the cluster's setting. */
     boolean areFew(Configuration configuration);
 

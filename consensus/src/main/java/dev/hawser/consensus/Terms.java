@@ -48,10 +48,10 @@ final class Terms {
         Host host = replica.host;
         // The ballot's voters, since an emptied member's own log may name none of them.
         return ballot.term() <= host.lastRecoveryTerm()
-                && IntStream.of(ballot.electorate().generation(), ballot.electorate().next())
+                && (replica.isSuperseded() || IntStream.of(ballot.electorate().generation(), ballot.electorate().next())
                         .mapToObj(generation -> Objects
                                 .requireNonNull(host.membership().voters(replica.shard, generation)))
-                        .flatMap(List::stream).anyMatch(host.peers()::isVouchedFor);
+                        .flatMap(List::stream).anyMatch(host.peers()::isVouchedFor));
     }
 
     /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */

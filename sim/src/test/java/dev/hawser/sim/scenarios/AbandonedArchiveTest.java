@@ -70,6 +70,31 @@ class AbandonedArchiveTest {
         });
     }
 
+    /** No restore could take a history that lacks the era's first entry. */
+    @Test
+    void aRestoredShardIsNotFoundedAgainOnEmptyDisks() {
+        Archiving.playArchived((s, archivist) -> {
+            archivist.restore();
+            Check.installAll(s.world);
+            s.world.machines().forEach(Machine::start);
+            s.recover();
+            List<Machine> members = Archiving.members(s);
+            s.operator.move(Shards.DIRECTORY, s.world.machines().stream()
+                    .filter(node -> node.boot() != null && !members.contains(node)).map(node -> node.node).limit(3)
+                    .toList());
+            s.recover();
+
+            s.endChecks();
+            members.forEach(Machine::wipe);
+            members.forEach(Machine::start);
+            s.run(5 * SECOND);
+            members.forEach(node -> s.operator.vouch(node.boot(), true));
+            s.never(20 * SECOND, "it goes on", () -> s.anyLeads(members.toArray(Machine[]::new)));
+            assertTrue(members.getFirst().boot().alarms().stream().anyMatch(alarm -> alarm.contains("restore")));
+            s.endsDown();
+        });
+    }
+
     /** Its copy of the directory ends before the restore, while its shard's certificates are from after it. */
     @Test
     void aRestoredNodeWithADamagedDirectoryWritesNothingToTheOldEra() {

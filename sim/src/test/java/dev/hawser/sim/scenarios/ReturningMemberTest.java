@@ -236,7 +236,7 @@ class ReturningMemberTest {
         });
     }
 
-    /** Its term is later than the recalled shard's, and was proved by members whose word no longer counts. */
+    /** Its term was proved by members whose word no longer counts. */
     @Test
     void soIsAMemberOfAShardThatWasRecalledWithoutIt() {
         Stage.play(Shape.plain(7, 3, 1), s -> {
@@ -247,6 +247,7 @@ class ReturningMemberTest {
             s.moveAndWait(s.b, s.c, s.d);
             loseTerms(s, members, 4);
             s.commit();
+            long lostTerm = s.last(s.d).term();
 
             s.endChecks();
             members.forEach(Machine::kill);
@@ -257,6 +258,7 @@ class ReturningMemberTest {
             s.until("A has the shard again", () -> s.replica(s.a) != null);
             s.operator.vouch(s.a.boot(), false);
             Reply.Appended next = s.commit(s.a);
+            assertTrue(s.last(s.a).term() > lostTerm, "its term is past those that were lost");
             assertEquals(2, next.version());
 
             s.d.start();

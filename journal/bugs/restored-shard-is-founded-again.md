@@ -1,0 +1,9 @@
+# An accepted loss made a restored cluster's archive unrestorable
+
+- **Found by.** A model tester, who tried to break the recoveries' newest fixes.
+- **How it showed.** In a cluster that had once been restored, a shard with no copy in reach went on from empty disks. Flushes succeeded, but every later restore was refused, or had none of the shard's new events. `b6150dae` left such a shard down.
+- **Cause.** This round lets a settled generation elect on a log from before it. That log then lacks the era's first entry, by which a restore knows its own history.
+- **Fix.** Such a log does not stand, and its node says what to do (`Host.mayGoOnFrom`).
+- **Not chosen.** Teaching the restore a history that begins below its era's cut. To restore again also brings back what the archive has of the shard.
+- **Test.** `AbandonedArchiveTest.aRestoredShardIsNotFoundedAgainOnEmptyDisks`.
+- **Cost.** That shard stays down until a member with a copy returns, or the whole cluster is restored.
