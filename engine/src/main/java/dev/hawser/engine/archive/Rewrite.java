@@ -117,7 +117,10 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
         if (base == null) {
             return Target.of(newest);
         }
-        Table table = Stream.concat(base.index().stream(), base.heads().stream())
+        // Readers go by the replica's own base, whose tables may since have been merged away.
+        StoredBase own = loop.store.trims().base(objects.shard());
+        Table table = Stream.concat(Stream.of(base), Stream.ofNullable(own).map(StoredBase::base))
+                .flatMap(each -> Stream.concat(each.index().stream(), each.heads().stream()))
                 .filter(each -> objects.isBesideVolume(lost, each.root().object().attempt())).findFirst().orElse(null);
         Certified certified = newest.ofVolumeWith(loop.store, table == null ? entry : table.lastIndex());
         if (certified != null || table == null) {

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a {@link Rewrite} whenever other work finds that the store has lost a certified object. On the loop. */
+/** Starts a {@link Rewrite} whenever a reader or other work finds that the store has lost a certified object. On the loop. */
 final class Rewriter {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -33,6 +33,7 @@ final class Rewriter {
         this.proofs = proofs;
         this.publisher = publisher;
         this.lane = lane;
+        set.histories.tellOfLosses((lost, shard) -> loop.post(() -> start(shard, lost, 0)));
     }
 
     /**

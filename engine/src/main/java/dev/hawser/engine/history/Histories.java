@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class Histories {
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
     /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
     private final LinkedHashMap<Place, LogPosition> positions = new LinkedHashMap<>();
+    private volatile ObjIntConsumer<String> losses = (_, _) -> {};
     private volatile long formerRestsUntil;
 
     public Histories(Loop loop) {
@@ -82,7 +84,7 @@ public final class Histories {
         } catch (StoreException failure) {
             ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? loop.platform.formerArchive() : null;
             if (former == null || loop.platform.nanos() - formerRestsUntil < 0) {
-                throw failure;
+                throw told(shard, failure);
             }
             health.failed(failure);
             try {
@@ -91,9 +93,22 @@ public final class Histories {
                 if (ArchiveHealth.isOutage(again)) {
                     formerRestsUntil = loop.platform.nanos() + FORMER_REST_NANOS;
                 }
-                throw failure;
+                throw told(shard, failure);
             }
         }
+    }
+
+    /** The listener gets the name of each object that a reader finds nowhere, and its shard, on that reader's thread. */
+    public void tellOfLosses(ObjIntConsumer<String> listener) {
+        losses = listener;
+    }
+
+    private StoreException told(int shard, StoreException failure) {
+        String lost = failure.missingName();
+        if (lost != null) {
+            losses.accept(lost, shard);
+        }
+        return failure;
     }
 
     public void tick() {

@@ -24,6 +24,7 @@ import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.Table;
 import dev.hawser.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
@@ -133,6 +134,27 @@ class FailingStoreTest {
                     .name(s.a.boot().store().trims().base(0).base().kept().getLast().object());
             byte[] lost = objects(s).remove(name);
             archivist.flushAll();
+            assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    @Test
+    void aTableThatOnlyReadersStillNeedIsWrittenAgain() {
+        playArchived((s, archivist) -> {
+            keepNothing(s);
+            trimAll(s, 1);
+            s.world.localRetentionBytes = 0;
+            restart(s, members(s));
+            ShardObjects shard = new ShardObjects(s.world.archive, s.world.cluster(), 0);
+            Table table = s.a.boot().store().trims().base(0).base().index().getFirst();
+            while (shard.base(s.replica(s.a).log().archived().statement().base()).index().contains(table)) {
+                archive(s, archivist, 20);
+            }
+            restart(s, members(s));
+            String name = shard.name(table.root().object());
+            byte[] lost = objects(s).remove(name);
+            s.ask(s.a, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 100, 0));
+            s.within(15 * SECOND, "it is back", () -> objects(s).containsKey(name));
             assertArrayEquals(lost, objects(s).get(name));
         });
     }
