@@ -25,7 +25,9 @@ final class Rewriter {
     private final Publisher publisher;
     private final Lane lane;
     /** By shard; far off while one is under way. */
-    private final Map<Integer, Long> retryAt = new HashMap<>();
+    private final Map<Integer, Long> workRetryAt = new HashMap<>();
+    /** Apart, or readers who keep missing what cannot be made again would take every turn from a trim. */
+    private final Map<Integer, Long> readersRetryAt = new HashMap<>();
 
     Rewriter(ShardSet set, Proofs proofs, Publisher publisher, Lane lane) {
         this.set = set;
@@ -33,7 +35,7 @@ final class Rewriter {
         this.proofs = proofs;
         this.publisher = publisher;
         this.lane = lane;
-        set.histories.tellOfLosses((lost, shard) -> loop.post(() -> start(shard, lost, 0)));
+        set.histories.tellOfLosses((lost, shard) -> loop.post(() -> start(readersRetryAt, shard, lost, 0)));
     }
 
     /**
@@ -49,14 +51,14 @@ final class Rewriter {
                 String lost = failure.missingName();
                 if (lost != null) {
                     long entry = place.getAsLong();
-                    loop.post(() -> start(shard, lost, entry));
+                    loop.post(() -> start(workRetryAt, shard, lost, entry));
                 }
                 throw failure;
             }
         };
     }
 
-    private void start(int id, String lost, long entry) {
+    private void start(Map<Integer, Long> retryAt, int id, String lost, long entry) {
         HostedShard shard = set.get(id);
         ArchiveCertificate newest = shard == null ? null : shard.replica.log().archived();
         if (shard == null || newest == null || !publisher.isReady()

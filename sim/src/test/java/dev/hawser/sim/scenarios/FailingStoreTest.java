@@ -147,7 +147,9 @@ class FailingStoreTest {
             restart(s, members(s));
             ShardObjects shard = new ShardObjects(s.world.archive, s.world.cluster(), 0);
             Table table = s.a.boot().store().trims().base(0).base().index().getFirst();
-            while (shard.base(s.replica(s.a).log().archived().statement().base()).index().contains(table)) {
+            for (int volumes = 0; shard.base(s.replica(s.a).log().archived().statement().base()).index()
+                    .contains(table); volumes++) {
+                assertTrue(volumes < 8, "the table is never merged away");
                 archive(s, archivist, 20);
             }
             restart(s, members(s));
@@ -156,6 +158,33 @@ class FailingStoreTest {
             s.ask(s.a, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 100, 0));
             s.within(15 * SECOND, "it is back", () -> objects(s).containsKey(name));
             assertArrayEquals(lost, objects(s).get(name));
+        });
+    }
+
+    /** A flipped bit holds the trim until the readers begin. */
+    @Test
+    void readersWhoKeepMissingATrimmedVolumeHoldUpNoOtherRewrite() {
+        playArchived((s, archivist) -> {
+            keepNothing(s);
+            trimAll(s, 1);
+            s.world.localRetentionBytes = 0;
+            restart(s, members(s));
+            Map<String, byte[]> gone = new TreeMap<>(objects(s));
+            gone.keySet().removeIf(name -> !name.matches(VOLUME));
+            archive(s, archivist, 3);
+            String name = objects(s).keySet().stream().filter(each -> each.matches(VOLUME) && !gone.containsKey(each))
+                    .findFirst().orElseThrow();
+            byte[] lost = objects(s).get(name).clone();
+            objects(s).get(name)[lost.length / 3] ^= 1;
+            keepNothing(s);
+            objects(s).keySet().removeAll(gone.keySet());
+            objects(s).remove(name);
+            for (int round = 0; round < 600 && !objects(s).containsKey(name); round++) {
+                members(s).forEach(member -> s.ask(member, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 100, 0)));
+                s.run(SECOND / 20);
+            }
+            assertArrayEquals(lost, objects(s).get(name));
+            objects(s).putAll(gone);
         });
     }
 
