@@ -19,5 +19,16 @@ hawser bench --rate 15000 --seconds 10 --warmup 10 --tenants 4000 --fresh 0.2 --
 The host was busy during the first pair of each day. At `d7eec1b9` no difference shows. At `c8a19e79` HTTPS took about 2% more CPU, and the p99 of Java appends was about 1 ms worse
 in the two quiet pairs. Three runs cannot tell either from noise. No run gave a wrong answer.
 
+| Each run | `b6150dae`, a third time | `aa278ce2` |
+|---|---|---|
+| Java: CPU an append, µs | 713, 647, 649 | 626, 649, 612 |
+| Java: p99 of appends, ms | 22, 9.8, 8.6 | 8.0, 9.2, 9.5 |
+| Java: p99 of reads, ms | 11, 3.8, 3.7 | 3.6, 3.8, 3.6 |
+| HTTPS: CPU an append, µs | 933, 939, 916 | 972, 946, 957 |
+| HTTPS: p99 of appends, ms | 9.2, 8.7, 9.1 | 9.7, 8.6, 8.8 |
+| HTTPS: p99 of reads, ms | 3.9, 3.9, 4.0 | 4.2, 3.9, 4.2 |
+
+At `aa278ce2` HTTPS took 3% more CPU, and more in every pair, so that is likely a real cost. Java shows none.
+
 This load has binary events, and no archive, feed or group. So it does not measure the new check of JSON, the reservations of feeds, the round of checks before a group's save, or
 the reading back of the archive before a trim.
