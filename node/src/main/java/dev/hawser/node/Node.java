@@ -124,7 +124,8 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
-            if (trust.lacksAnEraOf(directory.topology())) {
+            // No node outlives a restore, and each that comes after one has its authority from the start.
+            if (DirectoryStart.eraAuthorities(directory, store).anyMatch(trust::lacks)) {
                 throw new IOException(
                         "the data folder " + config.data() + " is from a restore that this node is no part"
                                 + " of, such as a drill; move it away, and start the node again with an empty one");

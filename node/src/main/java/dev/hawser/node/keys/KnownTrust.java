@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,14 +171,8 @@ public final class KnownTrust {
                 || !beyondInWords(directory.topology(), self).isEmpty();
     }
 
-    /**
-     * Whether a copy of the directory has a restore whose authority this node lacks. No node outlives a restore, and each
-     * that comes after one has its authority from the start. So the copy was written under another bundle.
-     */
-    public boolean lacksAnEraOf(Topology copy) {
-        List<AuthorityKey> keys = copy.authorities();
-        return IntStream.range(1, keys.size()).filter(epoch -> keys.get(epoch).isOfEraAfter(keys.get(epoch - 1).key()))
-                .anyMatch(epoch -> !facts.authorities().contains(Der.certificate(keys.get(epoch).certificate())));
+    public boolean lacks(AuthorityKey authority) {
+        return !facts.authorities().contains(Der.certificate(authority.certificate()));
     }
 
     /** What this node knows and the copy does not, and what to do if the cluster has lost it for good. Empty if nothing. */
