@@ -1,5 +1,6 @@
 package dev.hawser.restore;
 
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
@@ -12,10 +13,12 @@ import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.impl.LogStore;
+import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,9 +57,15 @@ final class Planter {
         requireWell(store);
     }
 
-    /** The last record is written last and founds the era, so no other restore has it. The node may have run since. */
-    private static boolean isPlanted(Seed seed, Store store) {
-        return holdsRecord(seed, seed.deltas().size() - 1, store);
+    /**
+     * The last entry is written last and founds the era, so no other restore has it. The node may have run since, and have
+     * filled a new disk from its peers, in another order.
+     */
+    private boolean isPlanted(Seed seed, Store store) {
+        LogPosition founding = seed.deltas().getLast().entries().getLast().position();
+        return IntStream.range(0, store.directoryRecordCount()).mapToObj(store::directoryRecord)
+                .filter(Objects::nonNull).map(record -> WireReader.whole(record, in -> Delta.read(cluster, in)))
+                .anyMatch(delta -> delta.entries().stream().anyMatch(entry -> entry.position().equals(founding)));
     }
 
     /** Whether the store holds nothing but a part of the seed. Every restore of an archive gives out the same node ids. */

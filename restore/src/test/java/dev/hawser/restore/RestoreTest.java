@@ -1,5 +1,6 @@
 package dev.hawser.restore;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -267,6 +268,16 @@ class RestoreTest {
             String message = assertThrows(IOException.class, () -> plant(real, folder)).getMessage();
             assertTrue(message.contains("data folder " + folder) && message.contains("drill"), message);
         }
+    }
+
+    /** A node that refills a new disk from a directory base stores the older deltas after the newer. */
+    @Test
+    void aSeedKnowsItsOwnFolderWithTheRecordsInAnotherOrder(@TempDir Path folder) throws IOException {
+        old.archive(0, null, 2);
+        Seed seed = restore(directory(), 1).seed(4);
+        assertTrue(seed.deltas().size() > 1);
+        plant(new Seed(seed.archive(), seed.deltas().reversed(), seed.replicas()), folder);
+        assertDoesNotThrow(() -> plant(seed, folder));
     }
 
     private void plant(Seed seed, Path folder) throws IOException {
