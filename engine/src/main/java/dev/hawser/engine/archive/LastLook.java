@@ -9,6 +9,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.Table;
+import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.HashSet;
@@ -144,7 +145,7 @@ final class LastLook {
     /** A restore checks each volume by making its base again, and so needs tables that later ones have taken in. */
     private List<Table> tablesWrittenWith(long end) {
         Certified certified = base().end().index() - end > NEAR_VOLUMES * (end + 1 - seen.next)
-                ? newest.ofVolumeWith(store, end)
+                ? throughTheLog(end)
                 : null;
         while (certified == null && bases.firstKey() > end) {
             try {
@@ -163,6 +164,15 @@ final class LastLook {
                 : objects.base(certified.certificate().statement().base());
         return Stream.concat(own.index().stream(), own.heads().stream()).filter(table -> table.lastIndex() == end)
                 .toList();
+    }
+
+    /** Null also if damage hides it: once every peer has trimmed that entry, only this trim gets rid of it. */
+    private @Nullable Certified throughTheLog(long end) {
+        try {
+            return newest.ofVolumeWith(store, end);
+        } catch (DamagedException damage) {
+            return null;
+        }
     }
 
     private boolean endHere() {

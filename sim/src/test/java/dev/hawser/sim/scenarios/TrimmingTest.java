@@ -317,6 +317,22 @@ class TrimmingTest {
         });
     }
 
+    /** The second volume is so small, and so far from the newest, that its base is looked for through the log. */
+    @Test
+    void aDamagedCertificateThatNoPeerSuppliesIsTrimmed() {
+        Archiving.playArchived((s, archivist) -> {
+            Machine damaged = followers(s).getFirst();
+            archive(s, archivist, 1);
+            s.run(SECOND);
+            ArchiveStatement small = s.replica(damaged).log().archived().statement();
+            archive(s, archivist, 100);
+            s.dam(Message.RepairResponse.class, damaged);
+            s.flipBits(damaged, Spot.find(damaged, small.base().toBytes()).stream().limit(1).toList());
+            keepNothing(s);
+            trimAll(s, 1);
+        });
+    }
+
     /** AWS SDK 6580 and SeaweedFS 8800: an upload's reply is lost, and two leaders upload at once. */
     @Test
     void lostRepliesAndTwoLeadersLeaveNoGapOrOverlap() {
