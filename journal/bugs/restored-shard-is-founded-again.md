@@ -7,3 +7,4 @@
 - **Not chosen.** Teaching the restore a history that begins below its era's cut. To restore again also brings back what the archive has of the shard.
 - **Test.** `AbandonedArchiveTest.aRestoredShardIsNotFoundedAgainOnEmptyDisks`.
 - **Cost.** That shard stays down until a member with a copy returns, or the whole cluster is restored.
+- **What the first fix missed,** as its tester showed: `status` still promised an election, and `--accept-loss` waited for its whole timeout. `status` now advises the restore (`ClusterDiagnosisTest.aRestoredShardWithNoCopyNeedsAnotherRestore`).

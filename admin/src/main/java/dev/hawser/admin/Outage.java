@@ -1,5 +1,6 @@
 package dev.hawser.admin;
 
+import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -19,17 +20,19 @@ import java.util.function.Predicate;
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
  * @param holders see {@link ClusterStatus#holdersToRecall}
  * @param silentFormer nodes that did not answer, and may have kept the copy that a majority has lost
+ * @param needsARestore the cluster was restored, and no member in reach has any of the shard, which then does not go on
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking,
-        List<Integer> full, int silentLeader, List<Integer> holders, List<Integer> silentFormer) {
+        List<Integer> full, int silentLeader, List<Integer> holders, List<Integer> silentFormer,
+        boolean needsARestore) {
     static Outage of(ClusterStatus status, ShardStatus shard) {
         Outage worst = despiteAMajority(status, shard);
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
                     List.of(), 0, status.holdersToRecall(shard).stream().sorted().toList(),
-                    silentFormer(status, shard));
+                    silentFormer(status, shard), needsARestore(status, shard));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -59,11 +62,18 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                 .toList();
     }
 
+    private static boolean needsARestore(ClusterStatus status, ShardStatus shard) {
+        return shard.id() != Shards.DIRECTORY && status.shard(Shards.DIRECTORY).term() >>> Era.TERM_BITS > 0
+                && shard.hasLostAMajority()
+                && shard.replicas().values().stream().allMatch(replica -> replica.last() == 0);
+    }
+
     private static Outage despiteAMajority(ClusterStatus status, ShardStatus shard) {
         List<Integer> full = shard.replicas().keySet().stream().filter(status::hasFullDisk).toList();
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
-                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), List.of());
+                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), List.of(),
+                needsARestore(status, shard));
     }
 
     String cause() {
@@ -102,6 +112,10 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
                     + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
         }
+        if (needsARestore) {
+            return former + start + putBack + "With no copy left, restore the cluster from its archive again:"
+                    + " a restored shard does not go on from empty disks.";
+        }
         if (endsWithAnElection()) {
             return hasArchive
                     ? "Unless an election ends this in seconds, check the network between the members, and `hawser archive status`:"
@@ -122,7 +136,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     boolean endsWithAnElection() {
-        return lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking);
+        return !needsARestore
+                && (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking));
     }
 
     private static void describe(List<String> into, String before, List<Integer> nodes, String after) {

@@ -9,6 +9,7 @@ import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
@@ -115,7 +116,7 @@ class ClusterDiagnosisTest {
     @Test
     void aFormerMembersCopyComesAfterAMemberThatIsOnlyDown() {
         Outage outage = new Outage(List.of(7), List.of(), List.of(), List.of(5, 6), 2, List.of(), 0, List.of(4),
-                List.of());
+                List.of(), false);
         assertEquals(
                 "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from either side of a move is left on node 4."
                         + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
@@ -163,6 +164,16 @@ class ClusterDiagnosisTest {
         assertEquals(List.of(outsider, voters.getFirst()), holders());
         moved.add(voters.getFirst());
         assertEquals(List.of(), holders());
+    }
+
+    @Test
+    void aRestoredShardWithNoCopyNeedsAnotherRestore() {
+        restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4, 5);
+        IntStream.rangeClosed(1, 5).forEach(node -> logEnds.put(node, 0L));
+        assertFalse(status().needsAnOperator(0));
+        term = 1L << Era.TERM_BITS;
+        assertTrue(status().needsAnOperator(0));
+        assertTrue(Outage.of(status(), status().shard(0)).advice(true).contains("restore the cluster"));
     }
 
     private List<Integer> holders() {
