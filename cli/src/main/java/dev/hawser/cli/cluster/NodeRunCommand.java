@@ -3,12 +3,14 @@ package dev.hawser.cli.cluster;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Json;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.node.Supervisor;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
 import dev.hawser.node.runtime.EagerClasses;
 import dev.hawser.node.runtime.NodeThreads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +74,12 @@ public final class NodeRunCommand extends HawserCommand {
         nodes.add(new Supervisor(config, threads));
         String text = "node " + config.node() + " is listening: peers on " + config.listenPeer() + ", clients on "
                 + config.listenClient() + ", https://" + config.listenHttp();
-        terminal().println(json() ? Json.write(LocalNode.of(config).json()) : text);
+        try {
+            terminal().println(json() ? Json.write(LocalNode.of(config).json()) : text);
+        } catch (UncheckedIOException | Terminal.OutputClosed unwritable) {
+            // A node serves without its log, as on a full disk.
+            terminal().note(text);
+        }
     }
 
     private synchronized void stopNodes() {

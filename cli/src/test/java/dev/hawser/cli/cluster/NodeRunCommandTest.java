@@ -4,10 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.Main;
+import dev.hawser.client.HawserClient;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,11 +38,28 @@ class NodeRunCommandTest {
     }
 
     @Test
+    void aNodeServesThoughItsOutputIsFull() throws Exception {
+        try (ScratchCluster scratch = new ScratchCluster("mute", ClusterSpec.of(1, 1, Ports.freeBase(1)))) {
+            Process node = nodeRun(scratch, Main.class).redirectOutput(new File("/dev/full")).start();
+            try (HawserClient client = scratch.cluster().connect()) {
+                assertTrue(node.errorReader().lines().anyMatch(line -> line.contains("is listening")));
+                Readiness.awaitWritable(client, List.of(1), true, Duration.ofMinutes(1), _ -> {});
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static ProcessBuilder nodeRun(ScratchCluster scratch, Class<?> main) {
+        return new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
+                System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED", main.getName(), "node",
+                "run", "--config", scratch.cluster().node(1).config().toString());
+    }
+
+    @Test
     void aNodeWhoseThreadHasDiedEndsWithOne() throws Exception {
         try (ScratchCluster scratch = new ScratchCluster("mortal", ClusterSpec.of(1, 1, Ports.freeBase(1)))) {
-            Process node = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-                    System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED", Mortal.class.getName(),
-                    "node", "run", "--config", scratch.cluster().node(1).config().toString())
+            Process node = nodeRun(scratch, Mortal.class)
                     .redirectErrorStream(true).start();
             try {
                 assertTrue(node.inputReader().lines().anyMatch(line -> line.contains("is listening")));
