@@ -370,6 +370,10 @@ public final class Worker implements AutoCloseable {
             owesNewId |= unsaved && now.has(id);
             goBackTo(saved);
         }
+        if (unsaved && hasUnheardWrite(now)) {
+            // It may have saved the batch, and taken a shard in which this worker is ahead only by others' entries.
+            unsaved = isPastAnEvent(held, slot -> now.owns(id, slot));
+        }
         roster = now;
         founded = now.founded() == 0 ? founded : now.founded();
         joined = now.has(id);
@@ -385,11 +389,12 @@ public final class Worker implements AutoCloseable {
             return ahead(saved, slot -> owns(slot) && !now.owns(id, slot)).findAny().isPresent();
         }
         // A ticket does not say which shards were its own. In others' it is past no event.
-        long wroteAt = now.wroteAt(id);
-        if (wroteAt <= lookout.seenAt(id)) {
-            return false;
-        }
-        return isPastAnEventOfOthers(Feeds.await(positions.read(group.name(), wroteAt)));
+        return hasUnheardWrite(now)
+                && isPastAnEventOfOthers(Feeds.await(positions.read(group.name(), now.wroteAt(id))));
+    }
+
+    private boolean hasUnheardWrite(Roster stored) {
+        return stored.wroteAt(id) > lookout.seenAt(id);
     }
 
     /** It throws if it cannot tell, since a guess could save half of a batch that a resent ticket is then told is fenced. */
@@ -419,6 +424,9 @@ public final class Worker implements AutoCloseable {
                 return false;
             }
         } catch (HawserException behindAndUnreadable) {
+            if (last != null && behindAndUnreadable.code().isPassing() && hasUnheardWrite(last.roster())) {
+                throw behindAndUnreadable;
+            }
             return false;
         }
         return !roster.equals(Roster.NONE) || !isPastAnEventOfOthers(last);

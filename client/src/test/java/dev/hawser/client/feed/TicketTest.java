@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +12,7 @@ import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +175,39 @@ class TicketTest extends GroupFixture {
         shards.deadShard = -1;
         assertTrue(step(GROUP, holding).fenced);
         assertTrue(step(GROUP, holding).fenced);
+    }
+
+    /** The try that saved it also took over a shard, in which the ticket is ahead by entries that are no events of its feed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavedBatchIsNotFencedForAShardThatWasTakenOver(boolean evicted) {
+        Group paid = GROUP.withScope(GROUP.scope().withTypes("Paid"));
+        List<Step> two = twoWorkers(paid);
+        int taken = two.get(1).shards.stream()
+                .filter(shard -> shard != shards.range.shardOf(Limits.POSITION_PREFIX + "mailer")).findFirst()
+                .orElseThrow();
+        shards.append("acme", shards.streamOn(taken), 1);
+        Step holding = two.get(0);
+        for (int steps = 0; steps < 3; steps++) {
+            now += 2000;
+            holding = step(paid, holding);
+        }
+        shards.append("acme", shards.streamOn(holding.shards.get(0)), 1, "Paid");
+        holding = step(paid, holding);
+        assertEquals(1, holding.events.size());
+        feeds.worker(paid, () -> now).resume(two.get(1).ticket).close();
+        Step lostReply = step(paid, holding);
+        assertEquals(WIDTH, lostReply.shards.size());
+        if (evicted) {
+            Positions.Held held = feeds.positions("acme").read("mailer").join();
+            feeds.positions("acme").write("mailer", held.saved().cursor(),
+                    held.roster().without(Set.copyOf(held.roster().owners())), held.saved().version()).join();
+        }
+
+        shards.deadShard = taken;
+        assertEquals(ErrorCode.UNAVAILABLE, refusal(paid, holding));
+        shards.deadShard = -1;
+        assertFalse(step(paid, holding).fenced);
     }
 
     @Test
