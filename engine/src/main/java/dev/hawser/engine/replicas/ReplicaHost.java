@@ -266,15 +266,7 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean mayGoOnFrom(Replica replica) {
         // The directory's log is made again from the node's copy.
-        if (replica.shard() == Shards.DIRECTORY || replica.log().last().term() >= loop.directory.eras().term()) {
-            return true;
-        }
-        if (!replica.hardState().lostData()) {
-            loop.alarm(
-                    "this node cannot go on with a shard of which it has nothing since the last restore. If a shard stays"
-                            + " down, start a member that has a copy, or restore the cluster from its archive again");
-        }
-        return false;
+        return replica.shard() == Shards.DIRECTORY || replica.log().last().term() >= loop.directory.eras().term();
     }
 
     @Override

@@ -90,7 +90,6 @@ class AbandonedArchiveTest {
             s.run(5 * SECOND);
             members.forEach(node -> s.operator.vouch(node.boot(), true));
             s.never(20 * SECOND, "it goes on", () -> s.anyLeads(members.toArray(Machine[]::new)));
-            assertTrue(members.getFirst().boot().alarms().stream().anyMatch(alarm -> alarm.contains("restore")));
             s.endsDown();
         });
     }
