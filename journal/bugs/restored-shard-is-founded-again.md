@@ -8,3 +8,4 @@
 - **Test.** `AbandonedArchiveTest.aRestoredShardIsNotFoundedAgainOnEmptyDisks`.
 - **Cost.** That shard stays down until a member with a copy returns, or the whole cluster is restored.
 - **What the first fix missed,** as its tester showed: `status` still promised an election, and `--accept-loss` waited for its whole timeout. Its alarm was also raised, for good, by emptied members beside a survivor. The alarm is gone, and `status` now advises the restore (`ClusterDiagnosisTest.aRestoredShardWithNoCopyNeedsAnotherRestore`).
+  That advice at first left out a member that was only stopped, once the others were vouched for.

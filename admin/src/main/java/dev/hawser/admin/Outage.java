@@ -42,7 +42,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.lostData : outage.unverified).add(node);
                 }
             }
-            worst = outage.lacking > worst.lacking ? outage : worst;
+            // Vouched members may be a majority, and still have nothing without those that are missing.
+            worst = outage.lacking > worst.lacking || outage.needsARestore ? outage : worst;
         }
         if (worst.lacking > 0 && shard.configuration().hasFewVoters(status.topology().replicas())) {
             // So few also wait for the nodes that the shard is moving to.
@@ -73,7 +74,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
                 tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), List.of(),
-                needsARestore(status, shard));
+                false);
     }
 
     String cause() {

@@ -174,6 +174,10 @@ class ClusterDiagnosisTest {
         term = 1L << Era.TERM_BITS;
         assertTrue(status().needsAnOperator(0));
         assertTrue(Outage.of(status(), status().shard(0)).advice(true).contains("restore the cluster"));
+
+        restart(RecoveryStatus.VOUCHED, 1, 2, 3, 4);
+        down.add(5);
+        assertTrue(Outage.of(status(), status().shard(0)).advice(true).startsWith("Start node 5."));
     }
 
     private List<Integer> holders() {
