@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.HandOver;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -16,6 +17,7 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A member is away while its shard goes on from a copy that is behind its own. The lost terms are used again. */
+/** A member is away while its shard goes on from a copy that is behind its own. */
 class ReturningMemberTest {
     private static final String UNDONE = "what was acknowledged is given up, or the other history goes on";
     private static final String CASES = """
@@ -75,10 +77,16 @@ class ReturningMemberTest {
         });
     }
 
+    /** Below level 3 a recovery uses the lost terms again, and from there it leaps past them. */
+    private static void atBothLevels(Consumer<Stage> script) {
+        Stage.playAtLevel(Build.SECOND_LEVEL, Shape.plain(8, 5, 1), script);
+        Stage.play(Shape.plain(8, 5, 1), script);
+    }
+
     /** {@code beforeItReturns} says how many events it has added. */
     private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
             ToIntFunction<Stage> beforeItReturns) {
-        Stage.play(Shape.plain(8, 5, 1), s -> {
+        atBothLevels(s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
@@ -113,7 +121,7 @@ class ReturningMemberTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
     void soAreTwoThatReturnAsAThirdRestarts(int secondsApart, int lostTerms) {
-        Stage.play(Shape.plain(8, 5, 1), s -> {
+        atBothLevels(s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
             s.recover();
