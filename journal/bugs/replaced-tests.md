@@ -183,3 +183,12 @@ It read every changed or removed line of the tests, the simulator and the plante
 | Four planted bugs | Three follow their code. `call-a-new-key-unknown` is now of level 3, and its old change is `call-a-new-key-unknown-at-level-two`. |
 
 Nobody else has checked its own changes: that level, and logs of other lengths in `ClusterDiagnosisTest`'s fixture, whose default is as it was.
+
+## Planted bugs that survived the last whole run
+
+| Bug | Why | Now |
+|---|---|---|
+| `leader-never-doubts`, `emptied-member-forgets-the-proof`, `rival-only-at-the-end` | At level 3 a recovery leaps, so the lost log no longer wins. | `ReturningMemberTest` plays those scripts at level 2 as well, and catches each. |
+| `misled-keeps-its-seat` | The comparison with the leader's commits mends the same scripts. | It takes out both rules. No test tells whether giving up the seat is needed by itself. |
+
+The model that made these changes was the only one to read them.
