@@ -20,13 +20,19 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final int SECOND_LEVEL = 2;
     /** What came after format 3's release. */
     public static final int THIRD_LEVEL = 3;
+    /** What came after level 3's release. */
+    public static final int FOURTH_LEVEL = 4;
     public static final Build CURRENT = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), THIRD_LEVEL,
-            Map.of(DirectoryRecord.NamedOrder.class, SECOND_LEVEL, Change.SetFrozen.class, SECOND_LEVEL,
-                    Change.SetAddresses.class, SECOND_LEVEL, Change.SetArchive.class, SECOND_LEVEL,
-                    Change.BeginEra.class, SECOND_LEVEL, Change.Premise.class, THIRD_LEVEL,
-                    Change.Recall.class, THIRD_LEVEL,
-                    DirectoryRecord.Presence.class, THIRD_LEVEL));
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), FOURTH_LEVEL,
+            Map.ofEntries(
+                    Map.entry(DirectoryRecord.NamedOrder.class, SECOND_LEVEL),
+                    Map.entry(Change.SetFrozen.class, SECOND_LEVEL),
+                    Map.entry(Change.SetAddresses.class, SECOND_LEVEL),
+                    Map.entry(Change.SetArchive.class, SECOND_LEVEL),
+                    Map.entry(Change.BeginEra.class, SECOND_LEVEL),
+                    Map.entry(Change.Premise.class, THIRD_LEVEL),
+                    Map.entry(Change.Recall.class, THIRD_LEVEL),
+                    Map.entry(DirectoryRecord.Presence.class, THIRD_LEVEL)));
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {
