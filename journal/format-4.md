@@ -1,0 +1,154 @@
+# Format 4: one design for blocks, sections, event times and removals
+
+This is a design. Of its parts, only [named recoveries](named-recoveries.md) are built. [Formats](../docs/reference/formats.md) has what the
+product reads and writes today.
+
+## The problem
+
+Five pieces of work each change what is stored or signed: a steady path in flat arrays, atomic appends to several streams, a time from
+the caller, removing bodies, and names for histories. Made one by one they would give five migrations, and they meet: a removal must take
+one section out of an atomic append that lies in a flat block. All go behind level 4.
+
+## A plain append keeps its hashes
+
+An append to one stream, with no `occurred_at`, has the digests, header, token and receipt of [format 2](format-2.md). Only its
+framing changes. So auditors' verifiers go on working for those events, and one steady path serves levels 3 and 4: at level 3 it reframes
+rows as it sends, receives and stores them, and hashes nothing twice.
+
+The alternatives were priced with a loop that makes the same SHA-256 calls over the same lengths: the event, the body, two index keys, the
+owner tag, the entry and one Merkle branch. These are ns for an event at one replica, the median and range of nine rounds on a shared AMD EPYC with JDK 25.
+None was measured inside a node.
+
+| Digests | 2 KB event | 400 bytes | |
+|---|---|---|---|
+| Format 2's | 1,967 (1,903 to 2,202) | 1,005 (934 to 1,086) | **Kept** |
+| Every entry is a list of sections | 2,021 (1,907 to 2,252) | 1,061 (990 to 1,178) | No: one kind less to write, but format 2 must be read for ever anyway |
+| The id's key is bound apart from the content, so that a stub proves it | 2,005 (1,926 to 2,283) | 1,050 (981 to 1,189) | No: see [stubs](#stubs) |
+| 2 sections in an entry | 1,832 (1,721 to 2,048) | 851 (799 to 984) | |
+| 16 sections | 1,691 (1,610 to 1,844) | 654 (639 to 760) | |
+| 100 sections | 1,656 (1,602 to 1,816) | 644 (621 to 719) | |
+
+**Wrong guess.** We expected the cost of a further digest to decide this. It is within the noise, and compatibility decided.
+
+## The time of an event
+
+```
+Event = salt id, id string, type string, flags u8, data bytes, metadata bytes, [seconds number, nanos number]
+```
+
+`flags` replaces `json bool`. Bit 0 is `json`, and bit 1 says that the time follows. So an event without one has the bytes that it has today, and
+no old event reads as one with a time. `seconds` counts from the year 0 in UTC, which covers all of RFC 3339. Milliseconds would be
+shorter, but an import must keep what other stores give it, and they have micro- and nanoseconds.
+
+The time is inside the salted digest, so it is signed, and it goes when the event is removed. Like metadata it plays no part in judging
+a retry, and the first is kept: a caller that stamps each attempt with its clock would otherwise get `id_conflict`.
+
+Feeds by time need no more in the entry. Index files and volumes keep the least and greatest time of each stretch of a tenant's entries.
+
+## Sections
+
+```
+Body       = u8 6, Sections
+Sections   = timeMillis number, tenantId id, tenant string, atomic bool, list<Section>      2 to 100
+Section    = firstVersion i64, stream string, events list<Event>
+
+section digest = format 2's bodyDigest, of this section's Names and events
+bodyDigest     = H("hw4.sections", atomic bool, list<hash> of section digests)
+```
+
+- The tenant is written once, so no entry can mix two. The gate still checks each section's stream against the shard.
+- `firstVersion` has a fixed width, so that the leader fills it in after copying the request.
+- A stream that is only checked is not stored. An atomic append that writes one stream is a plain entry.
+- A receipt adds `atomic` and the digests of the sections before and after its own. They show how many there are, and nothing else, since each covers salted events.
+  It is `hawser-receipt-4`, as is one for an event with a time. Others stay `hawser-receipt-2`.
+- A cursor's `skip` counts all events of the entry, in order, whatever the feed's filter.
+
+**`atomic` is false when a batch call's independent items share an entry.** Each section is then an append of its own, to feeds and to retries.
+That saves a third of a small event's hashing, and the row, link, position and ack of all but one. But a read checks a whole entry to serve one
+section of it. The table shows that 16 sections give nearly all of the gain, so such an entry stops at about 8 KiB. Whether to pack at all is for a measurement in the node.
+
+## Blocks
+
+```
+Block = loop u8, count u16, length i32, Row...
+Row   = length i32, place u16, kind u8, 0 u8, shard i32, term i64, index i64, firstVersion i64, timeMillis i64, previous hash,
+        then the body from its tenantId on
+```
+
+A row's header is 76 bytes, about 26 more than today's numbers take. For that, the leader copies a request into the open block before it knows the index,
+version or link, and a follower reads them at fixed offsets. `place` is the entry's leaf in the block's tree.
+
+The prototype put all headers first and all payloads after them. We put each header before its own body. A cold read is then one stretch of the
+disk and not two, and a row can be left out, copied or sent again without rewriting its neighbours. The first pass follows the lengths and fills an array of offsets;
+it touches only bytes that hashing is about to touch.
+
+In the log, a block is one record: the seal, every leaf's hash, a checksum of those, and the rows that the node took, as they came.
+
+| Question | Answer |
+|---|---|
+| A refused or skipped entry | Its row is left out, and its leaf stays. Compaction drops a row in the same way. |
+| A checksum for each row | None: its leaf is one. A read hashes the entry anyway, as does a replay, and the scrub's 8 MiB a second is under 1% of a core. A CRC would cost 92 ns for 2 KB, so add one if replay wants it. |
+| A damaged length | The rows after it are found through the index. A rebuild takes them for a hole, as it does the rest of a group today. |
+| Several loops | `loop` says which loop of the sender's count the block belongs to. Its ack repeats it, since an ack can come before its block. |
+
+Runs, in which history is copied, keep the entries' own encoding, and must learn kind 6 and stubs, or those would lose bulk copying in silence.
+The index is derived from the log, so its rows are no part of this format. But a node that goes back to level 3's release must find a manifest number that makes it rebuild.
+
+## Removals
+
+```
+Body    = u8 7, Removal  |  u8 8, Hold
+Removal = tenantId id, scope u8 (stream, prefix or tenant), name string, through number, order bytes, clocks list<Seal>
+Hold    = tenantId id, hold id, prefix string, held bool, order bytes
+```
+
+Both are entries of the tenant's own shards, and have its owner tag, so other tenants' exports show only their headers. Because a hold is in the same
+log as a removal, the log's order says which came first, and no clock or directory version has to. `order` is the signed order, which every follower checks before it takes the entry.
+
+**Age is not read from an entry's time.** That is one leader's clock: a leader that believes it is 2001 would have its events expire at once. Nor may
+followers judge a removal by their own clocks, since no rule for committing rests on one. So the leader first gathers `clocks`: a majority's seals on "by my
+clock and my own records, this position was committed longer ago than this policy's age". Followers check only the seals. A member's own records are a
+`CLOCK` record in its log, about once a second while it writes, and a time in each base, which a member cosigns only if it is not behind its own clock.
+Entries from before level 4 have neither. For those the order that sets the policy accepts the entries' times, and the command shows what that would remove.
+
+### Stubs
+
+| Removed | What stays in the log, the volume and an export | Anyone checks |
+|---|---|---|
+| A tenant | `u8 9`, the owner tag and the body's digest | that the tag is that of the removal's tenant |
+| A stream, or its old part | the section's `Names`, and each event's digest | the section's digest, and that the removal covers its stream and index |
+
+A section with no events is invalid today, so a count of 0 followed by `list<hash>` is a removed section, in kinds 0, 2 and 6 alike. The entry's hash is the same with or
+without it. A stub is never valid in a proposal. In a copy, it comes after the removal and a checkpoint that proves it committed.
+
+An expired event also keeps the 16-byte index key of its id, so that a late retry is refused and not billed again. The chain does not prove that key. A third digest could, for new events
+only, and old formats would still need the other way. A false key can only come from a current member, and does no more than that member can do as leader. So there is one way.
+
+Two things follow, which the manual must say or the code must allow for:
+
+- Format 1's digest covers the batch's one salt, so its stub keeps it. Whoever guesses a whole erased event of release 0.1.0 can confirm the guess. Deleting the tenant leaves no salt.
+- A stub of 48 bytes for each event can be longer than tiny events were. Compaction must place it by its address, and not in the old bytes' room.
+
+We also considered keeping stubs out of logs: archive through the removal, and trim. That needs no change to compaction or catch-up, but it would throw away the neighbours' recent events at each erasure, and a cluster
+without an archive could erase nothing.
+
+## Volumes
+
+A volume becomes a *chain* object and *body* objects. The chain has the headers, seals, control entries, removals and holds, and is never rewritten. Bodies are sorted by tenant, stream and
+version, in pages of one tenant each, which are hashed and may be compressed one by one. A page begins with its codec's number.
+
+A tenant with about 256 KiB or more in a volume gets an object of its own, which a deletion simply deletes. Smaller tenants share one, and their neighbours' pages are copied as they are.
+The threshold is a guess to be priced: with 40,000 tenants on 4,096 shards a volume becomes about 11 objects, but on 32 shards one for each tenant would be 1,250.
+
+## Numbers
+
+| Of | Level 4 uses | For |
+|---|---|---|
+| Entry kinds | 4, 5; 6; 7, 8; 9 | recoveries; sections; removals and holds; a deleted tenant's stub |
+| Directory changes | 32 to 47; 48, 49; 50 to 59 | recovery, lost nodes, leaders and rights; the key delimiter; erasure, retention and holds |
+| Directory records | 10, 11; 12 to 15 | recovery; reports of a purge |
+| Peer messages | 64 to 95; 96 to 99; 100 to 103; 104 to 111 | recovery, flow and leaders; blocks and their acks; the archive's read-back; clocks and proofs of removal |
+| Requests and replies | 16; 17; 18; 19; 20; 21 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure |
+| Log records | after `BASE` | `BLOCK`, `CLOCK` |
+
+A client of level 3 cannot decode `flags` above 1. So the old kinds of read and feed give events without their time, and a new client asks for it.
