@@ -7,13 +7,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event to append.
+ * One event to append. It shares the arrays that it was made from, and an append stores what they hold when it is called.
  *
  * @param id unique in its stream; a retry with the same id returns the first result
- * @param data the payload, which comes back byte for byte; do not change the array after passing it
+ * @param data the payload, which comes back byte for byte
  * @param json whether the payload is one JSON value, which HTTP then returns as {@code data}
  * @param metadata one JSON object in UTF-8, or no bytes. It is signed and comes back byte for byte, but a retry may
- *        have other metadata, and the first is kept. Do not change the array after passing it.
+ *        have other metadata, and the first is kept.
  */
 public record Event(String id, String type, byte[] data, boolean json, byte[] metadata) {
     private static final byte[] NO_METADATA = {};

@@ -32,6 +32,7 @@ public record ClientOptions(Duration timeout, int threads, long memoryBytes, @Nu
 
     public ClientOptions {
         checkTimeout(timeout);
+        detours = List.copyOf(detours);
         if (threads < 1) {
             throw new IllegalArgumentException("a client needs at least one thread, not " + threads);
         }
@@ -76,7 +77,7 @@ public record ClientOptions(Duration timeout, int threads, long memoryBytes, @Nu
 
     public ClientOptions withDetours(List<Detour> moved) {
         return new ClientOptions(timeout, threads, memoryBytes, routes, nearNode, retiredKeysAccepted,
-                List.copyOf(moved));
+                moved);
     }
 
     String addressToDial(int node, String address) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A connection to a Hawser cluster. It is thread-safe: make one and share it.
  *
  * <p>Every operation has an asynchronous form, whose future fails with a {@link HawserException}, and a blocking form,
- * which throws it. Futures complete on the client's I/O threads, so what depends on them must not block.
+ * which throws it. Futures complete on the client's I/O threads, so what depends on them must not block. A call
+ * copies the lists and arrays that it is given, so they can be used again as soon as it returns.
  *
  * <p>The client finds leaders and retries by itself until the deadline. A failed append wrote nothing, unless the
  * failure is an {@link OutcomeUnknownException}.
@@ -128,7 +129,7 @@ public final class HawserClient implements AutoCloseable {
 
     public CompletableFuture<Reply.Appended> appendAsync(String tenant, String stream, long expectedVersion,
             List<Event> events) {
-        return ask(new Request.Append(key, tenant, stream, expectedVersion, List.copyOf(events)), Reply.Appended.class);
+        return ask(new Request.Append(key, tenant, stream, expectedVersion, events), Reply.Appended.class);
     }
 
     /** Reads one page of a stream from any replica. {@link ReadOptions#after} gives the next. */
@@ -250,7 +251,7 @@ public final class HawserClient implements AutoCloseable {
         ioThreads.send(request, false, true, node, timeoutNanos, onReply);
     }
 
-    /** For an append whose JSON has been checked. */
+    /** For an append whose JSON has been checked, and whose list and arrays nobody will change. */
     void sendParsed(Request request, Consumer<Reply> onReply) {
         ioThreads.send(request, true, false, node, timeoutNanos, onReply);
     }

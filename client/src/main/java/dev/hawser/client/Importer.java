@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,7 @@ public final class Importer {
 
     private final BiConsumer<Request, Consumer<Reply>> sender;
     private final Runnable requireMayBlock;
+    private final UnaryOperator<Event> keep;
     private final String key;
     private final long patienceNanos;
     private final Map<Name, Lane> lanes = new HashMap<>();
@@ -93,18 +95,20 @@ public final class Importer {
 
     /** @param patience how long to go on trying while nothing can be stored, as in an outage */
     public Importer(HawserClient client, Duration patience) {
-        this(client::sendParsed, client.scheduler()::requireMayBlock, client.key(), patience);
+        this(client::sendParsed, client.scheduler()::requireMayBlock, Snapshots::of, client.key(), patience);
     }
 
-    /** For a server, which has its own way to the shards. */
+    /** For a server, which has its own way to the shards. Its events are not copied, so it must not change their arrays. */
     public Importer(BiConsumer<Request, Consumer<Reply>> sender, String key, Duration patience) {
-        this(sender, () -> {}, key, patience);
+        this(sender, () -> {}, UnaryOperator.identity(), key, patience);
     }
 
-    private Importer(BiConsumer<Request, Consumer<Reply>> sender, Runnable requireMayBlock, String key,
+    private Importer(BiConsumer<Request, Consumer<Reply>> sender, Runnable requireMayBlock, UnaryOperator<Event> keep,
+            String key,
             Duration patience) {
         this.sender = sender;
         this.requireMayBlock = requireMayBlock;
+        this.keep = keep;
         this.key = key;
         patienceNanos = patience.toNanos();
     }
@@ -125,7 +129,7 @@ public final class Importer {
     }
 
     /**
-     * Queues an event, and waits while the queue is full. It throws as {@link #finish()} does.
+     * Queues a copy of an event, and waits while the queue is full. It throws as {@link #finish()} does.
      *
      * @param number names the event in a refusal, as a line number does. It must rise.
      */
@@ -144,7 +148,7 @@ public final class Importer {
         lanes.computeIfAbsent(new Name(tenant, stream), name -> {
             ready.add(new Lane(name));
             return ready.getLast();
-        }).waiting.add(new Numbered(number, event));
+        }).waiting.add(new Numbered(number, keep.apply(event)));
         bufferedBytes += weight(event);
         if (bufferedBytes >= BUFFER_BYTES / 2) {
             for (Answer answer; (answer = answers.poll()) != null;) {

@@ -66,7 +66,9 @@ final class IoThreadGroup {
     }
 
     void send(Request request, boolean parsed, boolean strict, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
-        Reply.Failure refusal = Checks.refusal(request, parsed || local != null);
+        // A server or an importer has parsed the JSON, and nobody else has its arrays.
+        boolean prepared = parsed || local != null;
+        Reply.Failure refusal = Checks.refusal(request, prepared);
         if (refusal != null) {
             onReply.accept(refusal);
             return;
@@ -87,7 +89,8 @@ final class IoThreadGroup {
             return;
         }
         IoThread ioThread = ioThreadFor(request);
-        PendingCall call = new PendingCall(request, pinned, bytes, needsLease(request), ioThread.now(), timeoutNanos,
+        PendingCall call = new PendingCall(prepared ? request : Snapshots.of(request), pinned, bytes,
+                needsLease(request), ioThread.now(), timeoutNanos,
                 onReply);
         call.strict = strict;
         ioThread.submit(call);

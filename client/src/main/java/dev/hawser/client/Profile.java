@@ -37,6 +37,12 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
     /** What errors name in place of a file. */
     private static final Path NO_FILE = Path.of("the profile");
 
+    public Profile {
+        seeds = List.copyOf(seeds);
+        roots = List.copyOf(roots);
+        authorities = List.copyOf(authorities);
+    }
+
     /** A profile that knows of no retirement. */
     public Profile(String cluster, List<String> seeds, List<X509Certificate> roots, TlsKey certificate, String key,
             List<AuthoritySecret> authorities) {

@@ -11,12 +11,14 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,42 @@ class HawserClientTest extends ClientFixture {
             }
         });
         assertEquals(IllegalStateException.class, thrown.orTimeout(20, TimeUnit.SECONDS).join().getClass());
+    }
+
+    @Test
+    void whatIsSentAndRetriedIsWhatTheCallWasGiven() throws InterruptedException {
+        cluster.leader = 0;
+        Event given = Event.json("a", "Test", "1").withMetadata("{\"n\":1}");
+        List<Event> list = new ArrayList<>(List.of(given));
+        Importer importer = new Importer(client, Duration.ofSeconds(40));
+        importer.add(1, "t", "imported", given);
+        CompletableFuture<?> calls = CompletableFuture.allOf(client.appendAsync("t", "appended", list),
+                client.send(new Request.Append(MockCluster.KEY, "t", "sent", 0, list)));
+        await(() -> !cluster.got(Request.Append.class).isEmpty());
+        given.data()[0] = '2';
+        given.metadata()[5] = '2';
+        list.addAll(event("b"));
+        cluster.leader = 1;
+        calls.join();
+        importer.finish();
+        for (String stream : List.of("imported", "appended", "sent")) {
+            assertEquals(List.of(Event.json("a", "Test", "1").withMetadata("{\"n\":1}")),
+                    client.read("t", stream, ReadOptions.forward()).events().stream().map(StoredEvent::event).toList(),
+                    stream);
+        }
+    }
+
+    @Test
+    void anOperationIsRetriedWithTheBodyThatItWasGiven() {
+        AtomicBoolean changed = new AtomicBoolean();
+        cluster.script = (node, request) -> request instanceof Request.Call call
+                ? changed.get() ? new Reply.Result(call.body()) : refusal(ErrorCode.UNAVAILABLE)
+                : null;
+        byte[] body = {1};
+        CompletableFuture<byte[]> echo = client.callAsync(0, "status", body);
+        body[0] = 2;
+        changed.set(true);
+        assertEquals(1, echo.join()[0]);
     }
 
     @Test

@@ -1,0 +1,33 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Request;
+import java.util.List;
+
+/**
+ * Copies of what a caller could change after its call has returned. A request is encoded later, on an I/O thread, and
+ * again for each retry.
+ */
+final class Snapshots {
+    private Snapshots() {}
+
+    /** Other kinds of request hold only strings and numbers. */
+    static Request of(Request request) {
+        if (request instanceof Request.Append append) {
+            Event[] events = append.events().toArray(Event[]::new);
+            for (int i = 0; i < events.length; i++) {
+                events[i] = of(events[i]);
+            }
+            return new Request.Append(append.key(), append.tenant(), append.stream(), append.expectedVersion(),
+                    List.of(events));
+        }
+        return request instanceof Request.Call call
+                ? new Request.Call(call.key(), call.operation(), call.body().clone())
+                : request;
+    }
+
+    static Event of(Event event) {
+        return new Event(event.id(), event.type(), event.data().clone(), event.json(),
+                event.hasMetadata() ? event.metadata().clone() : event.metadata());
+    }
+}
