@@ -50,6 +50,7 @@ public enum Domain {
     ERA_SECRET("hw3.era-secret"),
     ERA_ROOT("hw3.era-root"),
     PRESENCE("hw3.presence"),
+    RECOVERY("hw4.recovery"),
     CHECKED("hw1.checked");
     // @formatter:on
 

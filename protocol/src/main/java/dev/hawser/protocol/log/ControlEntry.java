@@ -7,6 +7,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ public record ControlEntry(Configuration configuration, long directoryVersion, E
         this(configuration, directoryVersion, proof, null);
     }
 
+    /** The history that this entry is in, with all its ancestors. */
+    public RecoveryRecord history() {
+        return proof.ballot().history();
+    }
+
     static boolean isKind(int kind) {
         return kind == KIND || kind == ARCHIVED_KIND;
     }
@@ -46,7 +52,7 @@ public record ControlEntry(Configuration configuration, long directoryVersion, E
 
     @Override
     public int weight() {
-        return archived == null ? 2048 : 4096;
+        return (archived == null ? 2048 : 4096) + history().weight();
     }
 
     @Override

@@ -21,6 +21,11 @@ public record HardState(@Nullable ElectionCertificate proof, int votedFor, boole
         return proof == null ? 0 : proof.ballot().term();
     }
 
+    /** The history that the term is counted in. */
+    public RecoveryRecord history() {
+        return proof == null ? RecoveryRecord.NONE : proof.ballot().history();
+    }
+
     /** The proven leader of the term, or 0. */
     public int leader() {
         return proof != null && !proof.ballot().preVote() ? proof.ballot().candidate() : 0;
