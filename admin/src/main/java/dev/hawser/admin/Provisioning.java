@@ -18,6 +18,8 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,7 +42,7 @@ public final class Provisioning {
     public record NewTenant(String tenant, ShardRange shards, String key) {}
 
     /** A new credential: its name in listings, and its key, which is stored nowhere else. */
-    public record NewCredential(String id, String key) {}
+    public record NewCredential(String id, String key, @Nullable Instant expires) {}
 
     /** Signs changes as one order, and submits it. */
     public interface Orders {
@@ -198,11 +200,28 @@ public final class Provisioning {
     /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */
     public NewCredential createCredential(Access access, List<String> tenants, String label)
             throws InterruptedException {
+        return createCredential(access, tenants, label, null);
+    }
+
+    /** The credential expires {@code lifetime} from now, by this machine's clock, or never if that is null. */
+    public NewCredential createCredential(Access access, List<String> tenants, String label,
+            @Nullable Duration lifetime) throws InterruptedException {
         requireSound(label.isEmpty() ? null : Limits.nameProblem("label", label));
+        requireSound(lifetime == null ? null : lifetimeProblem(lifetime));
         BearerKey key = new BearerKey(Passes.newKey(RANDOM));
         Credential credential = Credential.of(key.hash(), access, tenants, label);
+        if (lifetime != null) {
+            credential = credential.expiringAt(Instant.now().plus(lifetime));
+        }
         return new NewCredential(credential.name(),
-                key.text(carryOut(List.of(new Change.IssueCredential(credential))).index()));
+                key.text(carryOut(List.of(new Change.IssueCredential(credential))).index()), credential.expires());
+    }
+
+    /** Returns why a credential cannot last that long, or null. */
+    public static @Nullable String lifetimeProblem(Duration lifetime) {
+        return lifetime.toSeconds() < 1 || lifetime.toDays() > 3653
+                ? "a credential can expire after 1s to ten years"
+                : null;
     }
 
     /** In bytes a second; 0 lifts the limit. */

@@ -47,9 +47,12 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
 
         /** The credential that asks. Null unless it is in force, and signed this at about this time. */
         public @Nullable Credential asker(Directory directory, long nowMillis) {
-            return timeMillis < nowMillis - GOOD_FOR.toMillis() || timeMillis > nowMillis + GOOD_FOR.toMillis()
-                    ? null
-                    : directory.signer(keyName, call.question(directory.cluster(), timeMillis, keyName), signature);
+            if (timeMillis < nowMillis - GOOD_FOR.toMillis() || timeMillis > nowMillis + GOOD_FOR.toMillis()) {
+                return null;
+            }
+            Credential signer = directory.signer(keyName, call.question(directory.cluster(), timeMillis, keyName),
+                    signature);
+            return signer == null || signer.hasExpired(nowMillis) ? null : signer;
         }
 
         public byte[] encode() {

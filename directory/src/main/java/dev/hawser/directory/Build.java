@@ -1,6 +1,8 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.DirectoryRecord;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +38,11 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {
-        if (changeOrRecord instanceof Change.IssueCredential issue && issue.credential().access().isRole()) {
-            return SECOND_LEVEL;
+        if (changeOrRecord instanceof Change.IssueCredential(Credential issued)) {
+            if (issued.access() == Access.CONSUME || issued.expires() != null) {
+                return FOURTH_LEVEL;
+            }
+            return issued.access().isRole() ? SECOND_LEVEL : FIRST_LEVEL;
         }
         return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);
     }

@@ -240,10 +240,15 @@ public final class Directory implements Membership {
 
     /**
      * Decodes a record from {@link SignedCommand#sign}, or throws {@link CommandRefusedException} if it would be
-     * ignored.
+     * ignored, or if the credential that signed it has expired.
      */
-    public SignedCommand openOrder(byte[] record) {
-        return stateMachine.open(DirectoryRecord.decode(record)).command();
+    public SignedCommand openOrder(byte[] record, long nowMillis) {
+        OpenedOrder order = stateMachine.open(DirectoryRecord.decode(record));
+        Credential signer = order.credential();
+        if (signer != null && signer.hasExpired(nowMillis) && outcome(order.command().id()) == null) {
+            throw new CommandRefusedException("the credential that signed the order expired at " + signer.expires());
+        }
+        return order.command();
     }
 
     public Genesis genesis() {

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Key;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
@@ -19,6 +21,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,15 +38,19 @@ class ProvisionersTest {
     private BearerKey theirs;
 
     @BeforeEach
-    void raiseTheLevel() {
-        Id128 order = Id128.random(cluster.random);
-        Change raise = new Change.RaiseLevel(2, IntStream.rangeClosed(1, 5)
-                .mapToObj(node -> cluster.signer(node).seal(Change.RaiseLevel.digest(id, order, 2))).toList());
-        cluster.commit(cluster.sign(new SignedCommand(order, "ada", 0, List.of(raise)), 0));
+    void provisionATenant() {
+        raiseTo(2);
         cluster.run(cluster.tenant("theirs", 1));
         theirs = issue(Access.READ_WRITE, "theirs");
         signup = issue(Access.PROVISIONER);
         assertNull(provision(cluster.tenant("mine", 1)).refusal());
+    }
+
+    private void raiseTo(int level) {
+        Id128 order = Id128.random(cluster.random);
+        Change raise = new Change.RaiseLevel(level, IntStream.rangeClosed(1, 5)
+                .mapToObj(node -> cluster.signer(node).seal(Change.RaiseLevel.digest(id, order, level))).toList());
+        cluster.commit(cluster.sign(new SignedCommand(order, "ada", cluster.nowMillis, List.of(raise)), 0));
     }
 
     private BearerKey newKey() {
@@ -94,6 +101,33 @@ class ProvisionersTest {
         assertFalse(directory.authenticate(signup.text(0)).mayRead("mine"));
         provision(new Change.RevokeCredential(key.hash().high()));
         assertNull(directory.authenticate(key.text(0)));
+    }
+
+    @Test
+    void consumersAndExpiryWaitForTheFourthLevelAndAnExpiredKeyOrdersNothing() {
+        BearerKey brief = newKey();
+        List<Change> changes = List.of(issuing(newKey(), Access.CONSUME), new Change.IssueCredential(
+                Credential.of(brief.hash(), Access.PROVISIONER, List.of(), "").expiringAt(Instant.ofEpochMilli(500))));
+        raiseTo(3);
+        for (Change change : changes) {
+            assertIgnored(cluster.sign(
+                    new SignedCommand(Id128.random(cluster.random), "ada", cluster.nowMillis, List.of(change)), 0));
+        }
+        raiseTo(4);
+        changes.forEach(change -> assertNull(cluster.run(change)));
+
+        SignedCommand order = command(brief, new Change.SetQuota("mine", 9));
+        byte[] signed = order.sign(id, brief.key());
+        assertEquals(order, directory.openOrder(signed, 499));
+        assertThrows(CommandRefusedException.class, () -> directory.openOrder(signed, 500));
+    }
+
+    @Test
+    void anAdminThatExpiresDoesNotReplaceTheLast() {
+        raiseTo(4);
+        assertNull(cluster.run(new Change.IssueCredential(Credential.of(newKey().hash(), Access.ADMIN, List.of(), "")
+                .expiringAt(Instant.parse("2999-01-01T00:00:00Z")))));
+        assertTrue(cluster.run(new Change.RevokeCredential(cluster.adminKey.hash().high())).contains("last admin"));
     }
 
     @Test

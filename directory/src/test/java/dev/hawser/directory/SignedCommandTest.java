@@ -70,7 +70,7 @@ class SignedCommandTest {
         for (byte[] forged : List.of(command.sign(directory.cluster(), 0, cluster.signer(1).key()),
                 command.sign(Hash.ZERO, 0, cluster.authorities.getFirst()),
                 command.sign(directory.cluster(), 7, cluster.authorities.getFirst()))) {
-            assertThrows(CommandRefusedException.class, () -> directory.openOrder(forged));
+            assertThrows(CommandRefusedException.class, () -> directory.openOrder(forged, 0));
             cluster.commit(forged);
             assertNull(directory.outcome(command.id()));
         }

@@ -21,8 +21,9 @@ record Forwarding(Directory directory) implements ForwardingServer {
     public @Nullable ShardRange locate(String key, String name) {
         Credential credential = directory.authenticate(key);
         Tenant tenant = directory.tenant(name);
-        return tenant != null && credential != null && (credential.mayRead(name) || credential.mayWrite(name))
-                ? tenant.shards()
-                : null;
+        return tenant != null && credential != null && !credential.hasExpired(System.currentTimeMillis())
+                && (credential.mayRead(name) || credential.mayWrite(name))
+                        ? tenant.shards()
+                        : null;
     }
 }

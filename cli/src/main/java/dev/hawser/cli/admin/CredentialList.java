@@ -1,10 +1,12 @@
 package dev.hawser.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -12,9 +14,12 @@ import picocli.CommandLine.Parameters;
 /** {@code credential list}. */
 @Command(description = "List the credentials, one to a line. Their keys are not stored.")
 public final class CredentialList extends AdminCommand {
-    record Listed(String id, String access, boolean allTenants, List<String> tenants, String label) {
+    record Listed(String id, String access, boolean allTenants, List<String> tenants, String label,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired) {
         String line() {
-            return "%s  %-11s  %s%s".formatted(id, access, allTenants ? "(all tenants)" : String.join(", ", tenants),
+            return "%s  %-11s  %s%s%s".formatted(id, access, allTenants ? "(all tenants)" : String.join(", ", tenants),
+                    expiresAt == null ? "" : (expired ? "  expired " : "  expires ") + expiresAt,
                     label.isEmpty() ? "" : "  # " + label);
         }
     }
@@ -38,6 +43,7 @@ public final class CredentialList extends AdminCommand {
 
     static Listed listed(Credential each) {
         return new Listed(each.name(), name(each.access()), each.tenants().isEmpty() && !each.access().isRole(),
-                each.tenants().stream().sorted().toList(), each.label());
+                each.tenants().stream().sorted().toList(), each.label(), Objects.toString(each.expires(), null),
+                each.hasExpired(System.currentTimeMillis()));
     }
 }

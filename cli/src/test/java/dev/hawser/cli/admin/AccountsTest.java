@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -110,6 +111,40 @@ class AccountsTest {
                 "tenant list", "credential list", "audit", "tenant create more", "credential create --monitor",
                 "tenant freeze watched")) {
             assertEquals(1, as(monitor, line).exit(), line);
+        }
+    }
+
+    @Test
+    void aConsumerOfAllTenantsKeepsItsPlaceAndAppendsNothing(@TempDir Path dir) {
+        Path consumer = dir.resolve("consumer.profile");
+        cluster.ok("tenant create ledger");
+        cluster.ok("credential create --all-tenants --consume --out " + consumer);
+        assertEquals(0, as(cluster.profile, "append ledger s --id first").exit());
+        assertTrue(as(consumer, "read ledger --position mailer").out().contains("first"));
+        assertEquals("", as(consumer, "read ledger --position mailer").out());
+        for (String stream : List.of("s", "$hawser/position/mailer", "$hawser/other")) {
+            assertNotEquals(0, as(consumer, "append ledger " + stream).exit(), stream);
+        }
+        assertEquals("1\ts\n", as(consumer, "stream list ledger").out());
+        assertEquals(2, cluster.run("credential create ledger --consume --write").exit());
+    }
+
+    @Test
+    void aKeyEndsByItself(@TempDir Path dir) throws Exception {
+        Path brief = dir.resolve("brief.profile");
+        Path month = dir.resolve("month.profile");
+        cluster.ok("tenant create rented");
+        cluster.ok("credential create --admin --expires 1s --out " + brief);
+        cluster.ok("credential create rented --expires 30d --out " + month);
+        cluster.await("the key has expired", () -> cluster.ok("credential list").out().contains("expired 2"));
+        for (String line : List.of("append rented s", "read rented s", "status", "credential list",
+                "export rented --out " + dir.resolve("export"))) {
+            OperatedCluster.Ran ran = as(brief, line);
+            assertTrue(ran.exit() == 1 && ran.err().contains("the credential expired at 2"), line + ": " + ran);
+        }
+        assertEquals(0, as(month, "append rented s --expect 0").exit());
+        for (String time : List.of("30", "0s", "1y", "9999d")) {
+            assertEquals(2, cluster.run("credential create rented --expires " + time).exit(), time);
         }
     }
 

@@ -47,7 +47,7 @@ class RacingCommandsTest {
         CompletableFuture<Ran> ran = arrived.thenApplyAsync(_ -> first.get(), task -> new Thread(task).start());
         IntStream.rangeClosed(1, 3).forEach(node -> cluster.replace(node, AdminClient.ORDER,
                 honest -> (credential, call) -> {
-                    if (!ran.isDone() && cluster.running(node).engine().directory().openOrder(call.body()).summary()
+                    if (!ran.isDone() && cluster.running(node).engine().directory().openOrder(call.body(), 0).summary()
                             .contains(summary)) {
                         arrived.complete(null);
                         ran.join();

@@ -50,7 +50,7 @@ class UnrecordedKeysTest {
                 if (!holding.get()) {
                     return honest.call(credential, call);
                 }
-                for (Change change : directory().openOrder(call.body()).changes()) {
+                for (Change change : directory().openOrder(call.body(), 0).changes()) {
                     if (change instanceof Change.IssueKey issue && issue.key().keyCertificate().node() == 3) {
                         signed.add(issue.key().rank());
                     }

@@ -75,7 +75,7 @@ public final class Accounts {
     private static Credential compact(Credential asked, Function<String, Tenant> tenant) {
         String[] names = asked.tenants().stream().sorted().map(tenant).map(Tenant::name).toArray(String[]::new);
         return new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),
-                asked.label().isEmpty() ? "" : asked.label());
+                asked.label().isEmpty() ? "" : asked.label(), asked.expiresMillis());
     }
 
     /** Whether a credential, revoked or not, names only tenants that provisioners made. */
@@ -148,8 +148,9 @@ public final class Accounts {
             if (old == null) {
                 throw new CommandRefusedException("there is no credential " + HexFormat.of().toHexDigits(id));
             }
-            newCredentials.put(id, new Credential(id, old.check(), Access.REVOKED, old.tenants(), old.label()));
-            require(!old.admin() || hasAdmin(), () -> "this is the last admin credential; create another first");
+            newCredentials.put(id, old.revoked());
+            require(!old.admin() || hasAdmin(),
+                    () -> "this is the last admin credential; create another first");
         }
 
         public void commit() {
@@ -162,7 +163,7 @@ public final class Accounts {
         private boolean hasAdmin() {
             return Stream.concat(newCredentials.values().stream(),
                     credentials.values().stream().filter(each -> !newCredentials.containsKey(each.id())))
-                    .anyMatch(Credential::admin);
+                    .anyMatch(Credential::lastingAdmin);
         }
 
         private @Nullable Tenant find(String name) {

@@ -10,13 +10,15 @@ public enum Access {
     /** Signs its own orders, for the tenants that provisioners have made. It reads and writes no event. */
     PROVISIONER,
     /** Sees the cluster's status, and nothing of any tenant. */
-    MONITOR;
+    MONITOR,
+    /** Reads, and writes only positions and groups. */
+    CONSUME;
 
     static final List<Access> ALL = List.of(values());
 
     /** Whether it is for the events of tenants, and nothing else. */
     public boolean isForEvents() {
-        return this == READ || this == WRITE || this == READ_WRITE;
+        return this == READ || this == WRITE || this == READ_WRITE || this == CONSUME;
     }
 
     /** Whether it is a part of an operator's rights, with none to events. */

@@ -1,20 +1,52 @@
 package dev.hawser.directory.records;
 
+import dev.hawser.api.Limits;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a bearer key is allowed. Only the key's hash is kept: {@code id} is its first half, {@code check} its second.
  *
  * @param tenants empty for every tenant, present and future
+ * @param expiresMillis from when each node refuses it, by its own clock
  */
-public record Credential(long id, long check, Access access, Set<String> tenants, String label) {
+public record Credential(long id, long check, Access access, Set<String> tenants, String label, long expiresMillis) {
+    private static final long NEVER = Long.MAX_VALUE;
+    /** The end of the year 9999. */
+    private static final long LATEST = 253_402_300_799_999L;
+    /** Set in the byte of the access if a time follows the label, so that other credentials keep their encoding. */
+    private static final int EXPIRES = 0x80;
+
     public static Credential of(Id128 keyHash, Access access, Collection<String> tenants, String label) {
-        return new Credential(keyHash.high(), keyHash.low(), access, Set.copyOf(tenants), label);
+        return new Credential(keyHash.high(), keyHash.low(), access, Set.copyOf(tenants), label, NEVER);
+    }
+
+    public Credential expiringAt(Instant end) {
+        return new Credential(id, check, access, tenants, label, end.toEpochMilli());
+    }
+
+    public Credential revoked() {
+        return new Credential(id, check, Access.REVOKED, tenants, label, NEVER);
+    }
+
+    /** As it is listed, with nothing by which to test a guess at the key. */
+    public Credential withoutCheck() {
+        return new Credential(id, 0, access, tenants, label, expiresMillis);
+    }
+
+    /** Null if it lasts until it is revoked. */
+    public @Nullable Instant expires() {
+        return expiresMillis == NEVER ? null : Instant.ofEpochMilli(expiresMillis);
+    }
+
+    public boolean hasExpired(long nowMillis) {
+        return nowMillis >= expiresMillis;
     }
 
     public boolean mayRead(String tenant) {
@@ -23,6 +55,11 @@ public record Credential(long id, long check, Access access, Set<String> tenants
 
     public boolean mayWrite(String tenant) {
         return (access == Access.WRITE || access == Access.READ_WRITE || admin()) && covers(tenant);
+    }
+
+    public boolean mayAppend(String tenant, String stream) {
+        return mayWrite(tenant)
+                || (access == Access.CONSUME && covers(tenant) && stream.startsWith(Limits.POSITION_PREFIX));
     }
 
     /** Whether it may read every tenant, as a feed of a whole shard does. */
@@ -34,13 +71,18 @@ public record Credential(long id, long check, Access access, Set<String> tenants
         return access == Access.ADMIN;
     }
 
+    /** Whether the cluster can be operated with it for good. */
+    public boolean lastingAdmin() {
+        return admin() && expiresMillis == NEVER;
+    }
+
     /** The name that operators list and revoke it by. It does not reveal the key. */
     public String name() {
         return HexFormat.of().toHexDigits(id);
     }
 
     private boolean reads() {
-        return access == Access.READ || access == Access.READ_WRITE || admin();
+        return access == Access.READ || access == Access.READ_WRITE || access == Access.CONSUME || admin();
     }
 
     private boolean covers(String tenant) {
@@ -48,12 +90,23 @@ public record Credential(long id, long check, Access access, Set<String> tenants
     }
 
     public void write(WireWriter out) {
-        out.i64(id).i64(check).u8(access.ordinal())
+        out.i64(id).i64(check).u8(access.ordinal() | (expiresMillis == NEVER ? 0 : EXPIRES))
                 .list(tenants.stream().sorted().toList(), (tenant, to) -> to.string(tenant)).string(label);
+        if (expiresMillis != NEVER) {
+            out.number(expiresMillis);
+        }
     }
 
     public static Credential read(WireReader in) {
-        return new Credential(in.i64(), in.i64(), in.choice(Access.ALL),
-                Set.copyOf(in.list(SignedCommand.MAX_CHANGES, WireReader::string)), in.string());
+        long id = in.i64();
+        long check = in.i64();
+        int flagged = in.u8();
+        int access = flagged & ~EXPIRES;
+        WireReader.require(access < Access.ALL.size(), "unknown kind of credential");
+        Set<String> tenants = Set.copyOf(in.list(SignedCommand.MAX_CHANGES, WireReader::string));
+        String label = in.string();
+        long expiresMillis = flagged == access ? NEVER : in.number();
+        WireReader.require(expiresMillis <= LATEST || expiresMillis == NEVER, "bad time of expiry");
+        return new Credential(id, check, Access.ALL.get(access), tenants, label, expiresMillis);
     }
 }

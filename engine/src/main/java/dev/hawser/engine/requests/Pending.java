@@ -2,24 +2,22 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.directory.Directory;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.pools.Payer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request that has passed {@link RequestHandler}, and is answered exactly once. One thread has it at a time. */
 abstract class Pending {
-    private final Directory directory;
-    private final @Nullable String key;
-    private final long checkedAtVersion;
+    private final LoopView loop;
+    private final @Nullable Permit permit;
     private final Consumer<Reply> reply;
     private boolean answered;
 
-    /** {@code key} is null for the node's own requests; it was valid at {@code checkedAtVersion} or later. */
-    Pending(Directory directory, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply) {
-        this.directory = directory;
-        this.key = key;
-        this.checkedAtVersion = checkedAtVersion;
+    /** {@code permit} is null for the node's own requests. */
+    Pending(LoopView loop, @Nullable Permit permit, Consumer<Reply> reply) {
+        this.loop = loop;
+        this.permit = permit;
         this.reply = reply;
     }
 
@@ -38,13 +36,15 @@ abstract class Pending {
     }
 
     final boolean hasDirectoryChanged() {
-        return directory.version() != checkedAtVersion;
+        return permit == null || loop.directory.version() != permit.checkedAtVersion();
     }
 
-    /** Refuses the request if its credential has been revoked while it waited, and returns whether it may go on. */
+    /** Refuses the request if its credential has been revoked or has expired while it waited, and returns whether it may go on. */
     final boolean isStillAllowed() {
-        if (key != null && hasDirectoryChanged() && directory.authenticate(key) == null) {
+        if (permit != null && hasDirectoryChanged() && loop.directory.authenticate(permit.key()) == null) {
             answer(RequestHandler.UNAUTHENTICATED);
+        } else if (permit != null && permit.credential().hasExpired(loop.platform.wallMillis())) {
+            answer(RequestHandler.expired(permit.credential()));
         }
         return !answered;
     }

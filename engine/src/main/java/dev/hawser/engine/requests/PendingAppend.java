@@ -43,7 +43,7 @@ public final class PendingAppend extends Pending {
 
     /** One of the node's own. */
     public PendingAppend(LoopView loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
-        super(loop.directory, null, 0, reply);
+        super(loop, null, reply);
         this.unsequenced = unsequenced;
         tenant = null;
         owner = null;
@@ -53,9 +53,9 @@ public final class PendingAppend extends Pending {
         deadline = loop.platform.nanos() + loop.timeouts.request();
     }
 
-    PendingAppend(LoopView loop, Request.Append request, Tenant owner, long bytes, long checkedAtVersion,
+    PendingAppend(LoopView loop, Request.Append request, Tenant owner, long bytes, Permit permit,
             Consumer<Reply> reply) {
-        super(loop.directory, request.key(), checkedAtVersion, reply);
+        super(loop, permit, reply);
         unsequenced = new UnsequencedAppend(owner.id(), owner.name(), request.stream(),
                 Id128.random(loop.platform.random()), request.events());
         tenant = Payer.tenant(owner.name());

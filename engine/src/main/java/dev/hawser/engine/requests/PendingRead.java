@@ -1,7 +1,7 @@
 package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
-import dev.hawser.directory.Directory;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
@@ -12,9 +12,8 @@ final class PendingRead extends Pending {
     final Reservation reservation;
     private final long requestBytes;
 
-    PendingRead(Directory directory, String key, long checkedAtVersion, Reservation reservation,
-            Consumer<Reply> reply) {
-        super(directory, key, checkedAtVersion, reply);
+    PendingRead(LoopView loop, Permit permit, Reservation reservation, Consumer<Reply> reply) {
+        super(loop, permit, reply);
         this.reservation = reservation;
         requestBytes = reservation.amount(Resource.BYTES);
     }

@@ -77,6 +77,10 @@ public final class RequestHandler {
         freshness.review();
     }
 
+    public static Reply.Failure expired(Credential credential) {
+        return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "the credential expired at " + credential.expires());
+    }
+
     public boolean isCurrent() {
         return freshness.trouble() == null;
     }
@@ -142,6 +146,10 @@ public final class RequestHandler {
             }
             return;
         }
+        if (credential.hasExpired(loop.platform.wallMillis())) {
+            reply.accept(expired(credential));
+            return;
+        }
         String name = switch (request) {
             case Request.Append append -> append.tenant();
             case Request.Read read -> read.tenant();
@@ -161,7 +169,8 @@ public final class RequestHandler {
         } else if (name != null && tenant == null) {
             retryAfterDirectorySync(request, reservation, version, sync, FORBIDDEN, reply);
         } else {
-            Reply immediate = enter(request, reservation, tenant, version, reply);
+            Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version),
+                    reply);
             if (immediate != null) {
                 reply.accept(immediate);
             }
@@ -182,7 +191,7 @@ public final class RequestHandler {
 
     private static boolean allows(Credential credential, Request request) {
         return switch (request) {
-            case Request.Append append -> credential.mayWrite(append.tenant());
+            case Request.Append append -> credential.mayAppend(append.tenant(), append.stream());
             case Request.Read read -> credential.mayRead(read.tenant());
             case Request.Streams streams -> credential.mayRead(streams.tenant());
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
@@ -238,23 +247,23 @@ public final class RequestHandler {
     }
 
     /** Returns the reply if there is one at once. */
-    private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, long version,
+    private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, Permit permit,
             Consumer<Reply> reply) {
         return switch (request) {
-            case Request.Append append -> append(append, Objects.requireNonNull(tenant), reservation, version, reply);
+            case Request.Append append -> append(append, Objects.requireNonNull(tenant), reservation, permit, reply);
             case Request.Read read -> read(read, Objects.requireNonNull(tenant),
-                    new PendingRead(directory, read.key(), version, reservation, reply));
+                    new PendingRead(loop, permit, reservation, reply));
             case Request.Feed feed ->
-                feed(feed, tenant, new PendingRead(directory, feed.key(), version, reservation, reply));
+                feed(feed, tenant, new PendingRead(loop, permit, reservation, reply));
             case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
-                    new PendingRead(directory, streams.key(), version, reservation, reply));
+                    new PendingRead(loop, permit, reservation, reply));
             case Request.Locate locate ->
                 directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
             case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> directory.routes();
         };
     }
 
-    private @Nullable Reply append(Request.Append append, Tenant tenant, Reservation reservation, long version,
+    private @Nullable Reply append(Request.Append append, Tenant tenant, Reservation reservation, Permit permit,
             Consumer<Reply> reply) {
         Reply.Failure problem = Limits.check(append);
         if (problem != null) {
@@ -282,7 +291,7 @@ public final class RequestHandler {
         if (refusal != null) {
             return refusal;
         }
-        PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, version, reply);
+        PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, permit, reply);
         try {
             pending.lookup = AppendLookup.ahead(shards.histories().local, shard, pending.unsequenced);
         } catch (RuntimeException | InternalError unexpected) {

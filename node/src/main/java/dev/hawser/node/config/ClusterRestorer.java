@@ -85,7 +85,9 @@ public final class ClusterRestorer {
         List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
         // The profile's credential may be from after the cut, and a cluster that nobody can operate is not restored.
         Credential known = archived.directory().authenticate(admin.key());
-        BearerKey fresh = known != null && known.admin() ? null : new BearerKey(Passes.newKey(new SecureRandom()));
+        BearerKey fresh = known != null && known.lastingAdmin()
+                ? null
+                : new BearerKey(Passes.newKey(new SecureRandom()));
         if (fresh != null) {
             also.add(new Change.IssueCredential(Credential.of(fresh.hash(), Access.ADMIN, List.of(), "restore")));
         }

@@ -11,8 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +38,6 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     private static final List<String> NAMES = Stream.of(
             List.of("node", "cluster", "listen-peer", "listen-client", "listen-http", "data", "pid-file", "seeds"),
             TUNING, HTTPS_FILES, List.of(HttpsSettings.NAMES)).flatMap(List::stream).toList();
-    private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
-    private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
-    private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
     private static final long MIN_MEMORY = 4 << 20;
 
     public NodeConfig {
@@ -118,12 +113,12 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     }
 
     private static long memory(String value) {
-        long bytes = quantity(value, BYTES, "a size such as 64MiB or 2GiB");
+        long bytes = Quantities.bytes(value, "64MiB or 2GiB");
         return require(bytes >= MIN_MEMORY, bytes, "it must be at least 4MiB");
     }
 
     private static long retention(String value) {
-        long bytes = quantity(value, BYTES, "a size such as 256MiB or 2TiB");
+        long bytes = Quantities.bytes(value, "256MiB or 2TiB");
         return require(bytes > 0, bytes, "it must be at least 1MiB");
     }
 
@@ -133,18 +128,9 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     }
 
     private static Duration duration(String value, long leastMillis) {
-        long millis = quantity(value, MILLIS, "a time such as 600ms, 30s, 10m or 2h");
+        long millis = Quantities.duration(value).toMillis();
         return Duration.ofMillis(require(millis >= leastMillis && millis <= Duration.ofDays(3650).toMillis(), millis,
                 "it must be from " + leastMillis + "ms to ten years"));
-    }
-
-    private static long quantity(String value, Map<String, Long> units, String expected) {
-        Matcher parts = QUANTITY.matcher(value);
-        Long unit = parts.matches() ? units.get(parts.group(2)) : null;
-        if (unit == null || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / unit) {
-            throw new IllegalArgumentException("\"" + value + "\" is not " + expected);
-        }
-        return Long.parseLong(parts.group(1)) * unit;
     }
 
     private static <T> T require(boolean condition, T value, String problem) {

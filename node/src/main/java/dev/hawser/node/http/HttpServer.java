@@ -183,7 +183,10 @@ public final class HttpServer implements AutoCloseable {
         @Override
         public Caller identify(String key) {
             Credential credential = Pass.isOne(key) ? null : directory.authenticate(key);
-            return credential == null ? Caller.STRANGER : switch (credential.access()) {
+            if (credential == null || credential.hasExpired(System.currentTimeMillis())) {
+                return Caller.STRANGER;
+            }
+            return switch (credential.access()) {
                 case ADMIN -> Caller.ADMIN;
                 case MONITOR -> Caller.MONITOR;
                 default -> Caller.KNOWN;

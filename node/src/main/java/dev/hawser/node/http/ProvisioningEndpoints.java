@@ -10,6 +10,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.pools.Resource;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ final class ProvisioningEndpoints {
         String label = "";
         @Nullable
         String requestId;
+        @Nullable
+        Duration lifetime;
         long shards = 1;
         long quota = -1;
     }
@@ -84,18 +87,24 @@ final class ProvisioningEndpoints {
     }
 
     private static Response createKey(HttpCall call, Provisioning provisioning) throws InterruptedException {
-        Fields body = read(call, "access", "label");
+        Fields body = read(call, "access", "label", "expires_in");
         Access access = switch (body.access) {
             case "read" -> Access.READ;
             case "write" -> Access.WRITE;
             case "read_write" -> Access.READ_WRITE;
+            case "consume" -> Access.CONSUME;
             default ->
-                throw Problem.badRequest("access must be read, write or read_write, not " + Problem.quote(body.access));
+                throw Problem.badRequest(
+                        "access must be read, write, read_write or consume, not " + Problem.quote(body.access));
         };
-        Provisioning.NewCredential made = provisioning.createCredential(access, List.of(call.tenant()), body.label);
+        Provisioning.NewCredential made = provisioning.createCredential(access, List.of(call.tenant()), body.label,
+                body.lifetime);
         return Response.json(201, JsonWriting.object(256, json -> {
             json.writeStringField("credential", made.id());
             json.writeStringField("key", made.key());
+            if (made.expires() != null) {
+                json.writeStringField("expires_at", made.expires().toString());
+            }
         }));
     }
 
@@ -137,6 +146,7 @@ final class ProvisioningEndpoints {
                     case "access" -> read.access = body.string(field);
                     case "label" -> read.label = body.string(field);
                     case "request_id" -> read.requestId = body.string(field);
+                    case "expires_in" -> read.lifetime = Duration.ofSeconds(body.count(field));
                     case "shards" -> read.shards = body.count(field);
                     default -> read.quota = body.count(field);
                 }

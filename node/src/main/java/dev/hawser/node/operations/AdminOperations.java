@@ -120,7 +120,7 @@ public final class AdminOperations {
                 operations.onceCurrent(listing(_ -> admin.removals(), Outcome::write)), PROVISIONER);
         operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
                 admin::credentials,
-                (each, out) -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label()).write(out))),
+                (each, out) -> each.withoutCheck().write(out))),
                 PROVISIONER);
         operations.registerForAdmins(AdminClient.GRANTS,
                 operations.onceCurrent(listing(_ -> admin.directory.grants(), Grant::write)));
@@ -245,7 +245,7 @@ public final class AdminOperations {
     private Reply order(byte[] record) throws InterruptedException, ExecutionException {
         SignedCommand command;
         try {
-            command = directory.openOrder(record);
+            command = directory.openOrder(record, System.currentTimeMillis());
             if (DirectoryRecord.decode(record) instanceof DirectoryRecord.NamedOrder named
                     && named.byAuthority() == null
                     && directory.outcome(command.id()) == null) {
@@ -285,7 +285,7 @@ public final class AdminOperations {
             return Reply.Failure.of(ErrorCode.OVERLOADED, "another order without a credential is being checked");
         }
         try {
-            SignedCommand command = directory.openOrder(record);
+            SignedCommand command = directory.openOrder(record, System.currentTimeMillis());
             Reply reply = order(record);
             // An order that was refused has issued no key with which to ask.
             Outcome outcome = directory.outcome(command.id());

@@ -10,12 +10,14 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.replicas.RequestRefusedException;
+import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
@@ -39,7 +41,7 @@ public final class Operations {
     /** A virtual thread's stack, and what a handler may use without asking. */
     private static final int CALL_BYTES = 32 << 10;
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
-    private static final Credential NOBODY = new Credential(0, 0, Access.REVOKED, Set.of(), "");
+    private static final Credential NOBODY = Credential.of(Id128.ZERO, Access.REVOKED, Set.of(), "");
     private static final Reply NO_SUCH_OPERATION = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "this node has no such operation");
     private static final Reply NOT_CURRENT = Reply.Failure.of(ErrorCode.UNAVAILABLE,
@@ -97,7 +99,8 @@ public final class Operations {
 
     /** Runs an operation for a caller who has proved by other means that it may. Call it from a handler. */
     public Reply callAsAdmin(String operation, byte[] body) throws Exception {
-        return Objects.requireNonNull(handlers.get(operation)).call(new Credential(0, 0, Access.ADMIN, Set.of(), ""),
+        return Objects.requireNonNull(handlers.get(operation)).call(
+                Credential.of(Id128.ZERO, Access.ADMIN, Set.of(), ""),
                 new Request.Call("", operation, body));
     }
 
@@ -213,6 +216,8 @@ public final class Operations {
             reply.accept(Directory.notBefore(call.key()) > version
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
                     : UNAUTHENTICATED);
+        } else if (credential.hasExpired(System.currentTimeMillis())) {
+            reply.accept(RequestHandler.expired(credential));
         } else if (handler == null) {
             reply.accept(NO_SUCH_OPERATION);
         } else if (inDoubt && !holdsAuthority.getAsBoolean()) {

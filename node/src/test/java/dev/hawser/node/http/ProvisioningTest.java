@@ -7,6 +7,8 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.node.Await;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +56,18 @@ class ProvisioningTest {
             assertEquals(401, cluster.get(2, key, events).status());
             assertEquals(200, cluster.get(2, reader, events).status());
             assertEquals("403 forbidden", cluster.post(2, reader, events, event).problem());
+            var consumer = cluster.post(1, signup, "/v1/tenants/acme/credentials",
+                    "{\"access\": \"consume\", \"expires_in\": 3600}");
+            assertEquals(59,
+                    (int) Duration.between(Instant.now(), Instant.parse(consumer.text("expires_at"))).toMinutes(),
+                    5);
+            assertEquals(200, cluster.get(2, consumer.text("key"), events).status());
+            assertEquals("403 forbidden", cluster.post(2, consumer.text("key"), events, event).problem());
+            String brief = cluster.post(1, signup, "/v1/tenants/acme/credentials", "{\"expires_in\": 1}").text("key");
+            Await.until("the key has expired", () -> cluster.get(2, brief, events).status() == 401);
+            assertEquals(400, cluster.post(1, signup, "/v1/tenants/acme/credentials", "{\"expires_in\": 0}").status());
+            assertEquals(400,
+                    cluster.post(1, signup, "/v1/tenants/acme/credentials", "{\"expires_in\": null}").status());
             assertEquals(5000, cluster.nodes.node(3).engine().directory().tenant("acme").bytesPerSecond());
         }
     }
