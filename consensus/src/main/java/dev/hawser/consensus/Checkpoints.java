@@ -126,6 +126,10 @@ final class Checkpoints {
         if (log.committedConfiguration().generation() < body.generation() || !log.holds(position)) {
             return false;
         }
+        if (replica.hardState().lostData() && position.index() > 0
+                && position.index() <= replica.host.trimmed(replica.shard)) {
+            return false; // An emptied disk takes any leader's base, so it is no witness for that base.
+        }
         return position.index() <= log.committedIndex()
                 || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
                         && position.term() == replica.term() && position.index() <= log.synced().index()

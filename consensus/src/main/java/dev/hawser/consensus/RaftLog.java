@@ -17,6 +17,7 @@ import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,11 @@ public final class RaftLog {
     /** The newest committed certificate, or null if nothing is archived. */
     public @Nullable ArchiveCertificate archived() {
         return committedActive.archived();
+    }
+
+    /** The ballot that elected the leader of the last committed entry, or null if none is committed. */
+    public @Nullable Ballot committedBallot() {
+        return committedActive.control == null ? null : committedActive.control.proof().ballot();
     }
 
     /** Where the newest committed control entry is. */

@@ -45,6 +45,8 @@ final class Trimmer {
     private final Set<Integer> trimming = new HashSet<>();
     /** The shards whose replicas wait for a base, or for its heads. */
     private final Set<Integer> fetching = new HashSet<>();
+    /** The replicas that wait for a majority to confirm a base. */
+    private final Set<HostedShard> confirming = new HashSet<>();
     private final Map<Integer, Long> retryAt = new HashMap<>();
     /** A full member takes no entries, so it hears of newer certificates only from its leader's offers. */
     private final Map<Integer, ArchiveCertificate> offered = new HashMap<>();
@@ -138,18 +140,55 @@ final class Trimmer {
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             LogResets.goOnFrom(replica, end);
             offered.merge(shard.id, certificate, (one, other) -> one.through() >= other.through() ? one : other);
-        } else if (LogResets.mayStartFrom(replica, end)) {
-            Hash digest = certificate.statement().base();
-            Consumer<Base> start = base -> {
-                if (base.end().equals(end) && LogResets.mayStartFrom(replica, end) && inForce.getAsBoolean()) {
-                    beganAfter.put(shard.id, end.index());
-                    LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
-                }
-            };
-            fetch(shard, () -> set.histories.objects(shard.id).base(digest), keptNow(shard), start);
-            if (set.histories.health.hasOutage() && !sweeping) {
-                peers.fetch(shard, digest, start);
+        } else {
+            startFrom(shard, certificate, inForce, false);
+        }
+    }
+
+    /**
+     * A replica gives up its log only for a base that goes on from its commit, or whose end a majority of the members hold now.
+     * With neither proof it waits for the next offer.
+     */
+    private void startFrom(HostedShard shard, ArchiveCertificate certificate, BooleanSupplier inForce,
+            boolean confirmed) {
+        Replica replica = shard.replica;
+        LogPosition end = certificate.statement().end();
+        if (!LogResets.mayStartFrom(replica, end) || confirming.contains(shard)) {
+            return;
+        }
+        BaseDescent descent = new BaseDescent(replica.log());
+        Consumer<Base> start = base -> {
+            if (!base.end().equals(end) || !LogResets.mayStartFrom(replica, end) || !inForce.getAsBoolean()
+                    || !descent.isCurrent()) {
+                return;
             }
+            if (!confirmed && !descent.isProved(base)) {
+                confirm(shard, end, () -> startFrom(shard, certificate, inForce, true));
+                return;
+            }
+            if (descent.isRefuted()) {
+                loop.alarm(
+                        "a majority has overruled entries that this node had committed, as after an accepted loss, so it copies those shards again");
+            }
+            beganAfter.put(shard.id, end.index());
+            LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
+        };
+        Hash digest = certificate.statement().base();
+        fetch(shard, () -> descent.read(loop.cluster(), set.histories.objects(shard.id), digest), keptNow(shard),
+                start);
+        if (set.histories.health.hasOutage() && !sweeping) {
+            peers.fetch(shard, digest, start);
+        }
+    }
+
+    private void confirm(HostedShard shard, LogPosition end, Runnable signed) {
+        if (confirming.add(shard)) {
+            shard.replica.askMajority(end, checkpoint -> loop.later(() -> {
+                confirming.remove(shard);
+                if (checkpoint != null && !shard.isDropped()) {
+                    signed.run();
+                }
+            }));
         }
     }
 

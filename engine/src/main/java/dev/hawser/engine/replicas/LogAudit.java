@@ -9,6 +9,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Configuration;
@@ -72,6 +73,8 @@ final class LogAudit {
     private final Standstill standstill;
     /** The nodes as they were at the last review, for their key floors. */
     private List<NodeEntry> reviewed;
+    /** Trimmed entries that are being looked up in the archive. */
+    private final Set<Long> resolving = new HashSet<>();
     private @Nullable Doubt doubt;
     private @Nullable Proven proven;
 
@@ -251,6 +254,11 @@ final class LogAudit {
     private boolean isRival(LogPosition theirs) {
         LogPosition mine = log.position(theirs.index());
         if (mine == null) {
+            if (set.histories.needsResolving(shard.id, theirs.index()) && resolving.size() < Shards.MAX_MEMBERS
+                    && resolving.add(theirs.index())) {
+                // The next comparison then has the entry.
+                set.histories.resolve(shard.id, theirs.index(), () -> resolving.remove(theirs.index()));
+            }
             // A trimmed entry was of no later term than the commit.
             return theirs.index() <= log.committed().index() && theirs.term() > log.committed().term();
         }

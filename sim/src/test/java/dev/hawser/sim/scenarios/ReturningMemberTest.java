@@ -162,17 +162,12 @@ class ReturningMemberTest {
             3, 3, 3, false, true
             3, 5, 0, true, true
             2, 3, 3, true, false
+            2, 3, 3, false, true
             2, 5, 0, false, false
             """)
     void aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery(int level, int replicas, int lostTerms,
             boolean soundRestart, boolean trims) {
         returnBesideAnEmptiedDisk(level, replicas, lostTerms, soundRestart, trims);
-    }
-
-    /** The lost history wins the election, and its base takes the place of the other. */
-    @Test
-    void norDoesOneThatHasTrimmedBelowLevelThree() {
-        KnownBug.shows(UNDONE, () -> returnBesideAnEmptiedDisk(2, 3, 3, false, true));
     }
 
     private static void returnBesideAnEmptiedDisk(int level, int replicas, int lostTerms, boolean soundRestart,

@@ -1,0 +1,57 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.directory.Build;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk turns up with a history that its shard has given up, and has trimmed past all that the others hold. */
+class FoundDiskTest {
+    /** Nothing names a history at level 3, and the found one wins the election by its later terms. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itsBaseTakesThePlaceOfNoCommit(boolean storeIsUp) {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 5, 1), s -> {
+            List<Machine> members = s.nodes.subList(0, 5);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
+            s.world.localRetentionBytes = 1;
+            Archiving.restart(s, members);
+            List<Runnable> putBacks = members.stream().map(Machine::copyWithBundle).toList();
+            new Archivist(s.world, s.operator).setArchive();
+            IntStream.range(0, 5).forEach(_ -> Archiving.restart(s, List.of(s.leader(members))));
+            Archiving.trimAll(s, 30);
+            s.run(2 * SECOND);
+            Runnable find = s.a.copyWithBundle();
+            s.endChecks();
+            putBacks.forEach(Runnable::run);
+            members.forEach(Machine::start);
+            IntStream.range(0, 3).forEach(_ -> s.commit());
+            s.run(5 * SECOND);
+            LogPosition acknowledged = s.replica(s.b).log().committed();
+            if (!storeIsUp) {
+                s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            }
+            find.run();
+            s.a.start();
+            long givenUp = s.last(s.a).index();
+            s.never(30 * SECOND, "a member takes the other history",
+                    () -> members.stream().skip(1).anyMatch(node -> s.committed(node) >= givenUp - 5));
+            s.world.archive.heal();
+            s.within(60 * SECOND, "the found disk is copied afresh",
+                    () -> s.committed(s.a) >= acknowledged.index() && s.last(s.a).equals(s.last(s.b)));
+            assertEquals(5, s.commit().version());
+            assertEquals(5, s.read(s.a, null).head());
+            s.endsDown();
+        });
+    }
+}
