@@ -4,7 +4,6 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
-import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
@@ -21,15 +20,15 @@ final class IncarnationState {
     private boolean vouchWaits;
     /** Whether it replaces, with a better log, an incarnation that was vouched for. That gives it no voice. */
     private boolean heirToVouch;
-    /** Whether it takes its empty disk for that of a new shard, and has yet to learn of a term. */
+    /** Whether it takes its disk for that of a new or newly restored shard, and has yet to learn of a term. */
     private boolean founding;
 
-    IncarnationState(Replica replica, long incarnationId) {
+    IncarnationState(Replica replica, long incarnationId, boolean founding) {
         this.replica = replica;
         host = replica.host;
         log = replica.log;
         incarnation = newcomer(incarnationId);
-        founding = replica.hardState().equals(HardState.FOUNDING);
+        this.founding = founding;
     }
 
     Incarnation incarnation() {
@@ -100,7 +99,7 @@ final class IncarnationState {
 
     /** A shard is founded with everyone's vote. So one that has had a leader, and not this replica's vote, is not new. */
     void learnedOfTerm(Ballot proven) {
-        if (founding && (!proven.preVote() || proven.last().index() > 0)) {
+        if (founding && (!proven.preVote() || proven.last().index() > log.lastIndex())) {
             LogResets.stopCounting(replica);
         }
         founding = false;

@@ -71,7 +71,7 @@ public final class Replica {
         log = new RaftLog(shard, host, saved);
         hardState = Terms.recover(saved.hardState(), log);
         term = hardState.term();
-        incarnationState = new IncarnationState(this, incarnationId);
+        incarnationState = new IncarnationState(this, incarnationId, saved.hardState().equals(HardState.FOUNDING));
         leader = hardState.leader();
         ackTracker = new AckTracker(log, host.peers());
         members = host.blocks().setOf(log.configuration());

@@ -9,6 +9,7 @@ import dev.hawser.api.Retirements;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
@@ -90,6 +91,27 @@ class AbandonedArchiveTest {
             s.run(5 * SECOND);
             members.forEach(node -> s.operator.vouch(node.boot(), true));
             s.never(20 * SECOND, "it goes on", () -> s.anyLeads(members.toArray(Machine[]::new)));
+            s.endsDown();
+        });
+    }
+
+    /** They are as the restore made them, and have lost an event that the third member never had. */
+    @Test
+    void restoredMachinesThatAreRebuiltCountAsEmpty() {
+        Archiving.playArchived((s, archivist) -> {
+            archivist.restore();
+            Check.installAll(s.world);
+            List<Machine> members = s.world.history.configuration(0).voters().stream().map(s.world::machine).toList();
+            List<Runnable> rebuilds = members.stream().skip(1).map(Machine::copyWithBundle).toList();
+            s.world.machines().forEach(Machine::start);
+            s.recover();
+            members.getFirst().kill();
+            s.commit();
+            s.endChecks();
+            rebuilds.forEach(Runnable::run);
+            members.forEach(Machine::start);
+            s.never(20 * SECOND, "it goes on without the event", () -> s.anyLeads(members.toArray(Machine[]::new)));
+            assertEquals(RecoveryStatus.EMPTY, s.replica(members.getLast()).incarnation().recoveryStatus());
             s.endsDown();
         });
     }
