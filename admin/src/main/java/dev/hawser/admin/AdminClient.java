@@ -31,7 +31,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@code AdminOperations}. It works over any client whose credential allows the call. */
@@ -47,7 +46,6 @@ public final class AdminClient {
     public static final String OUTCOME = "outcome";
     public static final String VOUCH = "vouch";
     public static final String ANNOUNCE = "announce";
-    public static final String TENANTS = "tenants";
     public static final String TENANT_STATES = "tenant-states";
     /** Only the release before asks this. */
     public static final String REMOVALS = "removals";
@@ -234,7 +232,7 @@ public final class AdminClient {
         client.call(0, ORDER, record);
     }
 
-    /** A node's answer. The outcome is null until it has applied the order, and always from an earlier release. */
+    /** A node's answer. The outcome is null until it has applied the order. */
     public record Readmission(boolean authorityIsRefused, @Nullable Outcome outcome) {}
 
     /** Offers a small order with no credential, as a locked-out operator must. */
@@ -303,15 +301,13 @@ public final class AdminClient {
         return Answers.of(nodes, node -> brief.callAsync(node, FALL_BACK, body.toBytes()));
     }
 
-    /** Nodes of earlier releases give no answer. */
     public CompletableFuture<Answers<BundleMemory>> memories(Collection<Integer> nodes) {
         return callEach(nodes, BUNDLE_MEMORY, bytes -> WireReader.leading(bytes, BundleMemory::read));
     }
 
     /** By name. */
     public List<TenantInfo> tenants(int node) {
-        return orIfOlder(() -> list(node, TENANT_STATES, TenantInfo::read),
-                () -> list(node, TENANTS, TenantInfo::readBrief)).stream()
+        return list(node, TENANT_STATES, TenantInfo::read).stream()
                 .sorted(Comparator.comparing(TenantInfo::name)).toList();
     }
 
@@ -344,7 +340,7 @@ public final class AdminClient {
         return found;
     }
 
-    /** The index of the newest removal that the node has known of for a minute, or 0. Earlier releases give no answer. */
+    /** The index of the newest removal that the node has known of for a minute, or 0. */
     CompletableFuture<Long> oldRemoval(int node) {
         return client.withTimeout(PATIENCE).callAsync(node, OLD_REMOVAL, new byte[0])
                 .thenApply(bytes -> WireReader.leading(bytes, WireReader::number));
@@ -352,19 +348,7 @@ public final class AdminClient {
 
     /** Whether the client's own credential is a provisioner's, on one node's word. */
     public boolean isProvisioner() {
-        return orIfOlder(() -> client.call(0, ACCESS, new byte[0])[0] == Access.PROVISIONER.ordinal(), () -> false);
-    }
-
-    /** A node of the first level's builds takes an operation that came later for a bad request. */
-    private static <T> T orIfOlder(Supplier<T> call, Supplier<T> before) {
-        try {
-            return call.get();
-        } catch (HawserException refusal) {
-            if (refusal.code() != ErrorCode.BAD_REQUEST) {
-                throw refusal;
-            }
-            return before.get();
-        }
+        return client.call(0, ACCESS, new byte[0])[0] == Access.PROVISIONER.ordinal();
     }
 
     private <T> List<T> list(int node, String operation, Function<WireReader, T> readItem) {

@@ -7,21 +7,11 @@ import dev.hawser.wire.WireWriter;
 /** A tenant as operators see it: without its secret id. */
 public record TenantInfo(String name, ShardRange shards, long bytesPerSecond, boolean frozen) {
     public void write(WireWriter out) {
-        writeBrief(out);
-        out.bool(frozen);
+        shards.write(out.string(name));
+        out.number(bytesPerSecond).bool(frozen);
     }
 
     static TenantInfo read(WireReader in) {
         return new TenantInfo(in.string(), ShardRange.read(in), in.number(), in.bool());
-    }
-
-    /** As builds of the first level list it. */
-    public void writeBrief(WireWriter out) {
-        shards.write(out.string(name));
-        out.number(bytesPerSecond);
-    }
-
-    static TenantInfo readBrief(WireReader in) {
-        return new TenantInfo(in.string(), ShardRange.read(in), in.number(), false);
     }
 }

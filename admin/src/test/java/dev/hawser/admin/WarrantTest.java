@@ -43,8 +43,9 @@ class WarrantTest {
         assertFalse(new Warrant(warrant.successions(), CHALLENGE, "next-keys", new byte[0], warrant.signature()).holds(
                 CLUSTER, 3,
                 known));
-        assertFalse(Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, AdminClient.TENANTS, BODY).holds(CLUSTER, 3,
-                known));
+        assertFalse(
+                Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, AdminClient.TENANT_STATES, BODY).holds(CLUSTER, 3,
+                        known));
     }
 
     @Test

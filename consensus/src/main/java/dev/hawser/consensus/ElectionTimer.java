@@ -257,7 +257,7 @@ final class ElectionTimer {
 
     /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
     private boolean mayLead() {
-        if (replica.isSuperseded() && !(host.mayResume() && !replica.hardState().lostData())) {
+        if (replica.isSuperseded() && replica.hardState().lostData()) {
             return false;
         }
         Configuration configuration = replica.electors();

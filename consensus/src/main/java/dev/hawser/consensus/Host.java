@@ -66,23 +66,14 @@ public interface Host {
 
     Blocks blocks();
 
-    /** Whether every node of the cluster knows how to stand aside. */
-    boolean mayPassOver();
-
     /**
-     * The term with which vouched members go on, or 0 until every node knows to vote for one. They may have lost terms that an
+     * The term with which vouched members go on. They may have lost terms that an
      * absent member still has, whose log would then pass for the newer. So this grows faster than terms do, with the clock.
      */
     long recoveryTerm();
 
     /** The highest that any clock gives. */
     long lastRecoveryTerm();
-
-    /** Whether every node of the cluster knows a {@link Message.VoteRefusal}. */
-    boolean mayRefuseAloud();
-
-    /** Whether every node of the cluster takes a term that a settled generation has opened on a log from before it. */
-    boolean mayResume();
 
     /** False for a log that lacks the first entry of the cluster's last restore: no later restore would take its history. */
     boolean mayGoOnFrom(Replica replica);

@@ -60,9 +60,6 @@ final class IncarnationState {
      * counts, and has no room to catch up, first does as if it had restarted.
      */
     void standAside() {
-        if (!host.mayPassOver()) {
-            return; // An earlier release could not open a folder with a fence. A leader that knows better asks again.
-        }
         if (incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0) {
             if (!DiskSpace.hasRoom(replica, host.self())) {
                 startOver();

@@ -37,7 +37,7 @@ final class PassOver {
         lastBeforeTerm = proof.ballot().last().index();
         electedAt = host.now();
         unblockedAt = electedAt;
-        needed = host.mayPassOver() && replica.quorum().isEveryone(electors::contains);
+        needed = replica.quorum().isEveryone(electors::contains);
     }
 
     boolean isNeeded() {
@@ -66,7 +66,7 @@ final class PassOver {
      * need this term's, but only the incarnation that it seats can stand aside.
      */
     boolean wouldHelpANewTerm() {
-        return host.mayPassOver() && !replica.quorum().isEveryone(
+        return !replica.quorum().isEveryone(
                 node -> !isUncountedAnd(node, progress -> !progress.isNear() && !(needed && isSeated(node))));
     }
 
@@ -91,7 +91,7 @@ final class PassOver {
 
     private boolean waitsForFullMembers() {
         Quorum quorum = replica.quorum();
-        return !replica.log.configurationIsCommitted() && host.mayPassOver() && quorum.isEveryone(host.peers()::healthy)
+        return !replica.log.configurationIsCommitted() && quorum.isEveryone(host.peers()::healthy)
                 && quorum.isMajority(this::holdsConfiguration)
                 && !quorum.confirms(node -> isFull(node) ? null : incarnation(node), host.peers());
     }

@@ -43,8 +43,7 @@ final class Voter {
                 replica.save(
                         replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
                 host.afterSync(() -> sign(replica, ballot, incarnation, grant));
-            } else if (replica.leader() == 0 && replica.hardState().votedFor() != ballot.candidate()
-                    && host.mayRefuseAloud()) {
+            } else if (replica.leader() == 0 && replica.hardState().votedFor() != ballot.candidate()) {
                 host.send(ballot.candidate(),
                         new Message.VoteRefusal(replica.shard, ballot.term(), replica.hardState().votedFor()));
             }

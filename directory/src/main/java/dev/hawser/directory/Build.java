@@ -22,6 +22,8 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final int SECOND_LEVEL = 2;
     /** What came after format 3's release. */
     public static final int THIRD_LEVEL = 3;
+    public static final String WAY_TO_THIRD_LEVEL = "a rolling upgrade needs level 3, so first finish the upgrade to"
+            + " release dd38d47e with `hawser cluster upgrade`, or else stop every node and start them all on this release";
     /** What came after level 3's release. */
     public static final int FOURTH_LEVEL = 4;
     public static final Build CURRENT = new Build(

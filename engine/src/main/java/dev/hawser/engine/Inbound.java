@@ -142,9 +142,6 @@ final class Inbound {
                 return archiver.receive(from, message);
             }
             case Message.ForShard message -> {
-                if (message instanceof Message.Ack ack && ack.echo() != 0) {
-                    catchUp.onEcho(from, ack.echo());
-                }
                 return shards.receive(verified, message);
             }
             case Message.Entries entries -> shards.host.blocks().take(verified, entries, this::dispatch);

@@ -6,7 +6,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.engine.Engine;
-import dev.hawser.engine.liveness.HeartbeatFormat;
+import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
@@ -296,18 +296,31 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public byte[] heartbeat(int to, HeartbeatFormat format) {
-        return engine.failureDetector().heartbeat(to, format);
+    public byte[] heartbeat(int to) {
+        return engine.failureDetector().heartbeat(to);
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format) {
-        engine.failureDetector().heard(from, heartbeat, format);
+    public void heard(Peer from, ByteBuffer heartbeat) {
+        engine.failureDetector().heard(from, heartbeat);
     }
 
     @Override
     public void lost(int node) {
         engine.failureDetector().lost(node);
+    }
+
+    @Override
+    public int newestLevel() {
+        return directory.build().newestLevel();
+    }
+
+    @Override
+    public boolean isBelowThirdLevel(int peer) {
+        Heartbeat heard = engine.failureDetector().of(peer);
+        // A copy that is empty says nothing of the cluster's level.
+        return directory.level() < Build.THIRD_LEVEL && heard != null && heard.directoryVersion() > 0
+                && engine.failureDetector().holdsDirectoryOf(heard);
     }
 
     @Override

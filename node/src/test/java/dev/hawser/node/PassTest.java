@@ -73,7 +73,7 @@ class PassTest implements NodeConnection.Listener {
         NodeConnection other = open(1);
         assertInstanceOf(Reply.Page.class, ask(open(3), read(seen)));
         for (Request request : List.of(read(seen), new Request.Locate(seen, "acme"), new Request.Routes(seen),
-                new Request.Feed(seen, null, null, 0, 0, 1, 0), new Request.Call(seen, "tenants", new byte[1]),
+                new Request.Feed(seen, null, null, 0, 0, 1, 0), new Request.Call(seen, "tenant-states", new byte[1]),
                 new Request.Append(seen, "acme", "s", Request.Append.ANY_VERSION, List.of(Event.json("f", "", "1"))),
                 attest(seen), Request.Call.receipt(seen, "acme", "s", 1, null))) {
             assertRefused(ask(other, request));

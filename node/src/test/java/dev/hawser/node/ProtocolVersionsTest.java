@@ -98,7 +98,7 @@ class ProtocolVersionsTest implements NodeConnection.Listener {
 
     @Test
     void anOldPeerIsRefusedInWordsThatItCanPrint() throws Exception {
-        WireReader in = new Raw(oldDialler(), spec.peer()).ask(new Hello(PeerChannel.DATA, 7, 1, "")::write);
+        WireReader in = new Raw(oldDialler(), spec.peer()).ask(new Hello(PeerChannel.DATA, 7, 1, "", 0)::write);
 
         assertEquals(1, in.u8());
         in.skip(1 + Long.BYTES);

@@ -68,7 +68,7 @@ class RevokedCredentialTest {
             Node stale = cluster.startNode(3);
 
             assertUnavailable(call(stale, key, "proof-page", page));
-            for (String list : List.of("tenants", "credentials", "audit")) {
+            for (String list : List.of("tenant-states", "credentials", "audit")) {
                 assertUnavailable(call(stale, key, list, new WireWriter().string("")));
             }
         }
@@ -84,11 +84,11 @@ class RevokedCredentialTest {
             try (NodeThreads threads = NodeThreads.forOneNode(1, Duration.ZERO);
                     Node node = Node.start(config, threads, () -> System.currentTimeMillis() + suspendedMillis.get())) {
                 Await.until("it serves",
-                        () -> call(node, key, "tenants", new WireWriter().string("")) instanceof Reply.Result);
+                        () -> call(node, key, "tenant-states", new WireWriter().string("")) instanceof Reply.Result);
                 cluster.stopNode(1);
                 cluster.stopNode(2);
                 suspendedMillis.set(30_000);
-                assertUnavailable(call(node, key, "tenants", new WireWriter().string("")));
+                assertUnavailable(call(node, key, "tenant-states", new WireWriter().string("")));
             }
         }
     }

@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.directory.Build;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.client.Conspiracy;
@@ -266,8 +267,14 @@ public final class Simulation {
         // Most clusters are founded at the newest level. The rest are upgraded under load, or never.
         if (!dice.oneIn(4)) {
             operator.raiseLevel();
-        } else if (dice.oneIn(2)) {
-            world.scheduler.after(dice.nextLong(shortest), operator::raiseLevel);
+        } else {
+            // A few are as a full stop leaves a cluster of the first level.
+            if (!dice.oneIn(4)) {
+                operator.raiseLevel(Build.THIRD_LEVEL);
+            }
+            if (dice.oneIn(2)) {
+                world.scheduler.after(dice.nextLong(shortest), operator::raiseLevel);
+            }
         }
         clients.addTenant();
         clients.addTenant();

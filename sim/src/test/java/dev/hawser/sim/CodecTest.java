@@ -1,6 +1,5 @@
 package dev.hawser.sim;
 
-import static dev.hawser.engine.liveness.HeartbeatFormat.VERSION_3;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -180,10 +179,9 @@ class CodecTest {
     @Test
     void aGarbledHeartbeatIsCountedOrHarmless() {
         Engine engine = new Samples().world.machine(2).boot().engine();
-        byte[] heartbeat = engine.failureDetector().heartbeat(1, VERSION_3);
+        byte[] heartbeat = engine.failureDetector().heartbeat(1);
         for (int round = 0; round < ROUNDS; round++) {
-            engine.failureDetector().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(heartbeat)),
-                    VERSION_3);
+            engine.failureDetector().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(heartbeat)));
             engine.step();
         }
         long malformed = engine.counters().rejections().total(Rejection.MALFORMED);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Release 0.1.0 spoke version 1 of each, and offered no name.
  */
 public enum Protocol {
-    CLIENT("hawser-client/2"), PEER("hawser-peer/3", "hawser-peer/2");
+    CLIENT("hawser-client/2"), PEER("hawser-peer/3");
 
     /** The newest first. A release that adds one keeps the one before, so that upgrades can roll. */
     @SuppressWarnings("ImmutableEnumChecker") // from List.of
@@ -28,10 +28,6 @@ public enum Protocol {
         return versions.contains(agreedOn(channel));
     }
 
-    public boolean isNewestOn(Channel channel) {
-        return versions.get(0).equals(agreedOn(channel));
-    }
-
     private static String agreedOn(Channel channel) {
         String agreed = null;
         // In a tunnel, the innermost handshake is the one with the far end.
@@ -43,7 +39,8 @@ public enum Protocol {
 
     /** Follows the name of the other end, when {@link #isAgreedOn} is false. */
     public String mismatch() {
-        return "does not speak " + String.join(" or ", versions) + ", so it runs Hawser 0.1.0 or a much later release";
+        return "does not speak " + String.join(" or ", versions) + ", so it runs Hawser 0.1.0"
+                + (this == PEER ? ", 48d06e0" : "") + " or a much later release";
     }
 
     /** A handshake with no version in common still succeeds, so that each end can say what is wrong. */

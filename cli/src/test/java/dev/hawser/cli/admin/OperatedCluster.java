@@ -63,15 +63,28 @@ final class OperatedCluster implements AutoCloseable {
     }
 
     OperatedCluster(Path dir, int nodes, int shards, Map<String, String> settings) throws Exception {
+        this(dir, nodes, shards, settings, Build.CURRENT);
+    }
+
+    /** The nodes run this build, and the cluster is at its newest level. */
+    OperatedCluster(Path dir, int nodes, int shards, Map<String, String> settings, Build build) throws Exception {
         this(dir, nodes, Ports.freeBase(nodes + 1) + nodes * Ports.PER_NODE);
         ClusterSpec spec = ClusterSpec.of(nodes, shards, sparePort - nodes * Ports.PER_NODE);
         Map<String, String> lines = new HashMap<>(settings);
         lines.put("memory", "32MiB");
         ClusterFounder.found(dir, IntStream.rangeClosed(1, nodes).mapToObj(spec::listening).toList(), shards,
                 spec.replicas(), spec.setsPerNode(), _ -> lines);
-        start(IntStream.rangeClosed(1, nodes).toArray());
+        boolean isEarlier = build.newestLevel() < Build.CURRENT.newestLevel();
+        for (int node = 1; isEarlier && node <= nodes; node++) {
+            Files.deleteIfExists(new Bundle(bundle(node)).firstOrder());
+        }
+        start(build, IntStream.rangeClosed(1, nodes).toArray());
+        if (isEarlier) {
+            awaitAtRest();
+            ok("cluster upgrade");
+        }
         await("every node is at the founder's level", () -> running.values().stream()
-                .allMatch(node -> node.engine().directory().level() == Build.CURRENT.newestLevel()));
+                .allMatch(node -> node.engine().directory().level() == build.newestLevel()));
         awaitAtRest();
     }
 

@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.Build;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +64,8 @@ class ProceduresTest {
                     () -> log.toString(StandardCharsets.UTF_8).contains("node 1 is down"));
             cluster.start(1);
             cluster.ok("node drain 3");
-            for (String line : List.of("node 1: starting at level 3", "MiB of disk free", "node 2: now using key 2",
+            for (String line : List.of("node 1: starting at level " + Build.CURRENT.newestLevel(), "MiB of disk free",
+                    "node 2: now using key 2",
                     "began an election", "moving out", "node 3: holds 0 replicas")) {
                 cluster.await(line, () -> log.toString(StandardCharsets.UTF_8).contains(line));
             }

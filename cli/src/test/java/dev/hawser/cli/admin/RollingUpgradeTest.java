@@ -17,16 +17,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real nodes under load go from this build to one with a further level, to which a quota is the new feature. */
+/** Real nodes under load go from a build of level 3 to this one, to which a quota stands for a new feature. */
 class RollingUpgradeTest {
-    private static final int OLD = Build.CURRENT.newestLevel();
-    private static final int NEW = OLD + 1;
-    private static final Build NEXT = new Build("next", NEW, Map.of(Change.SetQuota.class, NEW));
+    private static final int OLD = Build.THIRD_LEVEL;
+    private static final int NEW = Build.FOURTH_LEVEL;
+    private static final Build BEFORE = new Build("before", OLD, Build.CURRENT.kindLevels());
+    private static final Build NEXT = new Build("next", NEW,
+            Stream.concat(Build.CURRENT.kindLevels().entrySet().stream(),
+                    Stream.of(Map.entry(Change.SetQuota.class, NEW)))
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     private static final String STOPS = "the cluster is at level " + NEW + ", and this build of Hawser";
 
     @TempDir
@@ -35,7 +41,7 @@ class RollingUpgradeTest {
 
     @BeforeEach
     void start() throws Exception {
-        cluster = new OperatedCluster(dir, 5, 4, Map.of());
+        cluster = new OperatedCluster(dir, 5, 4, Map.of(), BEFORE);
     }
 
     @AfterEach
@@ -45,14 +51,15 @@ class RollingUpgradeTest {
 
     @Test
     void anUpgradeRollsWithNoClientError() throws Exception {
+        cluster.ok("archive set " + dir.resolve("vault"));
         try (Traffic _ = new Traffic(cluster)) {
             assertEquals(OLD, cluster.ok("cluster upgrade --json").json().get("level").asInt());
             for (int node = 1; node <= 4; node++) {
                 restart(node, NEXT);
             }
-            assertEquals(List.of("next", "next", "next", "next", Build.CURRENT.version()),
+            assertEquals(List.of("next", "next", "next", "next", BEFORE.version()),
                     cluster.status().get("nodes").findValuesAsText("version"));
-            cluster.refused("cluster upgrade", "node 5: runs " + Build.CURRENT.version());
+            cluster.refused("cluster upgrade", "node 5: runs " + BEFORE.version());
             awaitSafeToStop(5);
             cluster.stop(5);
             cluster.refused("cluster upgrade", "node 5: does not answer");
@@ -62,7 +69,8 @@ class RollingUpgradeTest {
             cluster.awaitSaying("`hawser cluster upgrade` raises it");
 
             // Until the level rises, a node can go back.
-            restart(2, Build.CURRENT);
+            cluster.ok("archive flush --timeout 60");
+            restart(2, BEFORE);
             restart(2, NEXT);
             assertEquals(OLD, cluster.status().get("level").asInt());
 
@@ -76,7 +84,7 @@ class RollingUpgradeTest {
 
             awaitSafeToStop(1);
             cluster.stop(1);
-            assertTrue(assertThrows(IOException.class, () -> cluster.start(1)).getMessage().contains(STOPS));
+            assertTrue(assertThrows(IOException.class, () -> cluster.start(BEFORE, 1)).getMessage().contains(STOPS));
             cluster.start(NEXT, 1);
             assertEquals(NEW, cluster.ok("cluster upgrade --json").json().get("previous_level").asInt());
         }
@@ -87,7 +95,7 @@ class RollingUpgradeTest {
         try (Admin admin = Admin.connect(cluster.profile)) {
             Id128 order = Admin.newOrderId();
             Answers<Seal> consents = admin.calls().consents(List.of(1, 2, 3, 4, 5), order, NEW).join();
-            restart(5, Build.CURRENT);
+            restart(5, BEFORE);
             assertEquals(Set.of(5), admin.calls().consents(List.of(1, 5), order, NEW).join().failed().keySet());
             admin.awaitSpread(admin.carryOut(
                     Admin.draft(order, List.of(new Change.RaiseLevel(NEW, List.copyOf(consents.given().values())))))
@@ -104,7 +112,7 @@ class RollingUpgradeTest {
         assertEquals(NEW, cluster.ok("cluster upgrade --json").json().get("level").asInt());
 
         cluster.ok("node add --host 127.0.0.1 --port " + cluster.sparePort + " --zone z --out " + cluster.bundle(6));
-        cluster.start(6);
+        cluster.start(BEFORE, 6);
         assertStops(6);
     }
 

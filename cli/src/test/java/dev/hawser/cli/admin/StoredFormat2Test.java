@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.cluster.Ports;
+import dev.hawser.directory.Build;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class StoredFormat2Test extends StoredClusterTest {
             cluster.refused(line, "needs level 2");
         }
 
-        assertEquals(3, cluster.ok("cluster upgrade --json").json().get("level").asInt());
+        assertEquals(Build.CURRENT.newestLevel(), cluster.ok("cluster upgrade --json").json().get("level").asInt());
         cluster.stop(NODES);
         cluster.start(NODES);
         cluster.awaitAtRest();

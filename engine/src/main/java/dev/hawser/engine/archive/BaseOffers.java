@@ -1,7 +1,6 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.Backlog;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -126,8 +125,7 @@ final class BaseOffers {
     /** The member cannot reach the archive. */
     void onRequest(HostedShard shard, int from, Message.BaseRequest request) {
         StoredBase stored = loop.store.trims().base(shard.id);
-        if (stored == null || shard.replica.log().configuration().member(from) == null
-                || loop.directory.level() < Build.THIRD_LEVEL) {
+        if (stored == null || shard.replica.log().configuration().member(from) == null) {
             return;
         }
         Asker asker = new Asker(shard.id, from);

@@ -1,7 +1,6 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.Timing;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -48,9 +47,6 @@ final class Keepers {
 
     /** As leader: whether a voter may start from the newest base. It asks the members if not, so ask again. */
     boolean mayDoWithout(HostedShard shard, int node) {
-        if (loop.directory.level() < Build.THIRD_LEVEL) {
-            return true;
-        }
         Census census = census(shard);
         Configuration members = shard.replica.log().configuration();
         List<Integer> next = members.joint() ? members.incoming() : members.voters();
@@ -66,14 +62,14 @@ final class Keepers {
     /** As leader: whether all that a member keeps from before this node's trim has been read back. Ask again if not. */
     boolean keepsNothingUnread(HostedShard shard, int node) {
         long unknown = trimmer.passedOver(shard.id);
-        if (unknown == 0 || loop.directory.level() < Build.THIRD_LEVEL) {
+        if (unknown == 0) {
             return true;
         }
         Census census = census(shard);
         return census != null && census.hasAnswered(node) && census.isReadFor(List.of(node), unknown);
     }
 
-    /** As leader, from level 3: null until the members have answered, so ask again. */
+    /** As leader: null until the members have answered, so ask again. */
     @Nullable
     Census census(HostedShard shard) {
         Census census = byShard.get(shard.id);
@@ -222,7 +218,7 @@ final class Keepers {
     }
 
     void onRequest(HostedShard shard, int from, long toRead) {
-        if (from == shard.replica.leader() && loop.directory.level() >= Build.THIRD_LEVEL) {
+        if (from == shard.replica.leader()) {
             set.host.send(from, kept(shard, toRead));
         }
     }

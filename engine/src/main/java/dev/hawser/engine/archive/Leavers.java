@@ -1,6 +1,5 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.directory.Build;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -23,14 +22,12 @@ import java.util.stream.IntStream;
 final class Leavers {
     private final ShardSet set;
     private final Loop loop;
-    private final WholeLooks looks;
     private final Keepers keepers;
     private final Map<Integer, Long> awaySince = new HashMap<>();
 
-    Leavers(ShardSet set, WholeLooks looks, Keepers keepers) {
+    Leavers(ShardSet set, Keepers keepers) {
         this.set = set;
         loop = set.loop;
-        this.looks = looks;
         this.keepers = keepers;
     }
 
@@ -47,9 +44,6 @@ final class Leavers {
         List<Integer> leavers = members.voters().stream().filter(node -> !members.incoming().contains(node)
                 && !isGivenUp(node) && !mostStay(id, firstOrderedAt(id, node), members.target()))
                 .toList();
-        if (loop.directory.level() < Build.THIRD_LEVEL) {
-            return leavers.isEmpty() || loop.store.trims().base(id) == null || looks.hasPassed(shard);
-        }
         Keepers.Census census = keepers.census(shard);
         if (census == null) {
             return false;

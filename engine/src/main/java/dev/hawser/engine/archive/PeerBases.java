@@ -1,6 +1,5 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -60,8 +59,7 @@ final class PeerBases {
     /** Runs {@code then} once the base has come and its heads are on this disk, or never. */
     void fetch(HostedShard shard, Hash digest, Consumer<Base> then) {
         Fetch earlier = fetches.get(shard);
-        if (loop.directory.level() >= Build.THIRD_LEVEL
-                && (earlier == null ? fetches.size() < AT_ONCE : earlier.part == 0 && !earlier.digest.equals(digest))) {
+        if (earlier == null ? fetches.size() < AT_ONCE : earlier.part == 0 && !earlier.digest.equals(digest)) {
             Fetch fetch = new Fetch(digest, then);
             fetches.put(shard, fetch);
             ask(shard, fetch, 0);

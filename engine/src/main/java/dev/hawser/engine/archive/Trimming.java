@@ -1,7 +1,6 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.DiskSpace;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -55,7 +54,7 @@ final class Trimming {
         looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
         keepers = new Keepers(set, trimmer, looks);
         offers = new BaseOffers(set, proofs, looks, keepers, scrubber);
-        leavers = new Leavers(set, looks, keepers);
+        leavers = new Leavers(set, keepers);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, leavers::mayGo);
         set.repairs.tell(this::onDamage);
@@ -156,7 +155,7 @@ final class Trimming {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (stored != null && newest != null && newest.through() > stored.certificate().through() && !shard.isDropped()
                 && !isInForce(stored.certificate()) && isInForce(newest)
-                && loop.directory.level() >= Build.THIRD_LEVEL && loop.store.health() == Store.Health.OK) {
+                && loop.store.health() == Store.Health.OK) {
             trimmer.trim(shard, stored.trimmed().index());
         }
     }

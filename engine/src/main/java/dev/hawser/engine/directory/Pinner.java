@@ -35,7 +35,7 @@ final class Pinner {
 
     void tick() {
         Directory directory = loop.directory;
-        // A release of the first level refuses a bundle with a pin.
+        // A node whose straight upgrade is refused must go back, and a release of the first level refuses a pin.
         if (next == null && directory.level() >= Build.SECOND_LEVEL && directory.hasReachedPin()) {
             Signers now = Signers.of(directory.topology());
             next = now.equals(covered) ? null : directory.position();

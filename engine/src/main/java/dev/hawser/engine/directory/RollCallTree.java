@@ -1,6 +1,5 @@
 package dev.hawser.engine.directory;
 
-import dev.hawser.directory.Build;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -68,7 +67,7 @@ public final class RollCallTree {
     }
 
     private void spread(int source, Message.RollCall call, Consumer<byte[]> back) {
-        if (loop.directory.level() < Build.SECOND_LEVEL || call.question().length > MOST_QUESTION_BYTES
+        if (call.question().length > MOST_QUESTION_BYTES
                 || open.containsKey(call.id())
                 || open.values().stream().filter(each -> each.source == source).count() >= MOST_OPEN_FROM_EACH) {
             return;

@@ -1,5 +1,8 @@
 package dev.hawser.engine.liveness;
 
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
 /**
  * What a node says of itself: its verdict, and the figures by which its peers judge themselves against it.
  *
@@ -8,11 +11,22 @@ package dev.hawser.engine.liveness;
  * @param congested whether work has lately been queueing
  * @param delay the nanoseconds that its links, its disk or its pauses would add to an append
  * @param lateness the nanoseconds by which its loop often misses its timers
- * @param room the share of its cores' time that is idle, less that which is stolen: -1 to 1, or NaN if it does not say
+ * @param room the share of its cores' time that is idle, less that which is stolen: -1 to 1
  */
 public record Condition(NodeHealth health, boolean diskFull, boolean diskWaiting, boolean congested, long delay,
         long lateness, double room) {
     static final Condition AT_START = new Condition(NodeHealth.STARTING, false, false, false, 0, 0, 0);
+    private static final int PERCENT = 100;
+
+    void write(WireWriter out) {
+        out.u8(health.ordinal()).bool(diskFull).bool(diskWaiting).bool(congested).number(delay).number(lateness)
+                .u8((int) Math.round(PERCENT * (1 + room)));
+    }
+
+    static Condition read(WireReader in) {
+        return new Condition(in.choice(NodeHealth.ALL), in.bool(), in.bool(), in.bool(), in.number(), in.number(),
+                Math.min(1, (double) in.u8() / PERCENT - 1));
+    }
 
     Condition with(NodeHealth verdict) {
         return new Condition(verdict, diskFull, diskWaiting, congested, delay, lateness, room);

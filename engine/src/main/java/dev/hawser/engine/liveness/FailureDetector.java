@@ -66,7 +66,6 @@ public final class FailureDetector {
     private boolean hadPeers;
     private long pausedNanos;
     private long changes;
-    private long hopsRoseAt;
     private boolean congestion;
     private boolean swamped;
     private boolean anyDiskFull;
@@ -80,7 +79,6 @@ public final class FailureDetector {
         pausedNanos = loop.platform.nanos() - viewedAwakeAt;
         heartbeatsStaleUntil = viewedAt;
         cutOffUntil = viewedAt;
-        hopsRoseAt = viewedAt;
         selfCheck = new SelfCheck(loop);
         clientAccess = new ClientAccess(loop.self());
         own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
@@ -89,7 +87,7 @@ public final class FailureDetector {
     }
 
     /** The heartbeat to send to a peer now, from any thread. A stuck loop is not vouched for. */
-    public byte[] heartbeat(int to, HeartbeatFormat format) {
+    public byte[] heartbeat(int to) {
         long now = loop.platform.nanos();
         long awake = loop.platform.awakeNanos();
         Heartbeat said = own;
@@ -99,17 +97,17 @@ public final class FailureDetector {
         return new Heartbeat(boot, moving ? said.condition() : said.condition().with(NodeHealth.LOOP_STUCK),
                 said.leadersWanted(), isRecent(last, awake) || of(to) != null, clientAccess.foundAt(to), now,
                 last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), synced.index(), synced.hash(),
-                moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode(format);
+                moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode();
     }
 
     /** On the liveness lane's thread. */
-    public void heard(Peer from, ByteBuffer bytes, HeartbeatFormat format) {
+    public void heard(Peer from, ByteBuffer bytes) {
         if (loop.directory.isRetired(from.node(), from.keyRank())) {
             loop.counters.rejections().count(from.node(), Rejection.RETIRED_KEY);
             return;
         }
         try {
-            Heartbeat heartbeat = Heartbeat.read(new WireReader(bytes), format, loop.directory.shardCount());
+            Heartbeat heartbeat = Heartbeat.read(new WireReader(bytes), loop.directory.shardCount());
             long now = loop.platform.nanos();
             Heard before = heard.get(from.node());
             Delays roundTrips = before == null ? new Delays() : before.roundTrips;
@@ -223,7 +221,6 @@ public final class FailureDetector {
                 heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
-        hopsRoseAt = said.directoryHops() > own.directoryHops() ? loop.now() : hopsRoseAt;
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
             changes++;
             affected.markAllDue();
@@ -347,23 +344,6 @@ public final class FailureDetector {
     boolean isHeardNow(int node) {
         Heard last = heard.get(node);
         return last != null && reachable(node) && loop.platform.awakeNanos() - last.awakeAt < patience(last) * 3 / 4;
-    }
-
-    /**
-     * Whether news from the directory has had a way to this node since then: there is a path to its leader, and most of the
-     * nodes that share its shards have been heard. Silence takes a while to show, so a recent heartbeat would not do.
-     */
-    public boolean isInTouchSince(long nanos) {
-        long heardSince = shardPeers.stream().filter(this::reachable).map(heard::get)
-                .filter(last -> last != null && last.at - nanos > 0).count();
-        // Nodes that are cut off together take each other for the way, which then grows longer with each heartbeat.
-        return directoryHops() < Heartbeat.UNREACHABLE_HOPS && 2 * heardSince >= shardPeers.size()
-                && (hasHeardDirectorysLeaderSince(nanos) || nanos - hopsRoseAt > loop.settings.failureNanos());
-    }
-
-    public boolean hasHeardDirectorysLeaderSince(long nanos) {
-        return directoryHops() == 0 || heard.values().stream()
-                .anyMatch(last -> last.heartbeat.directoryHops() == 0 && last.at - nanos > 0);
     }
 
     /** Whether this node has lately reached no peer at all. It lasts long enough for all to be heard again. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param yourClientPort what the sender finds at the receiver's client port
  * @param sentAt the sender's clock, which only the sender interprets
  * @param echo the {@code sentAt} of the last heartbeat heard from the receiver, plus the time since; or 0
- * @param directoryHash of the entry at {@code directoryVersion}; null in a format that has none
+ * @param directoryHash of the entry at {@code directoryVersion}; null in a node's view of itself
  * @param directoryHops the sender's distance from the directory's leader
  * @param led the shards that the sender leads, by ordinal
  */
@@ -35,14 +35,12 @@ public record Heartbeat(long boot, Condition condition, int leadersWanted, boole
                 && a.hearsYou == b.hearsYou;
     }
 
-    byte[] encode(HeartbeatFormat format) {
+    byte[] encode() {
         WireWriter out = new WireWriter(96).i64(boot);
-        format.write(condition, out);
+        condition.write(out);
         out.u8(leadersWanted).bool(hearsYou).u8(yourClientPort.ordinal()).i64(sentAt).i64(echo)
                 .number(directoryVersion);
-        if (format.hasDirectoryHash()) {
-            Objects.requireNonNull(directoryHash).write(out);
-        }
+        Objects.requireNonNull(directoryHash).write(out);
         out.u8(directoryHops);
         int previous = 0;
         for (int bit = led.nextSetBit(0); bit >= 0; bit = led.nextSetBit(bit + 1)) {
@@ -52,9 +50,10 @@ public record Heartbeat(long boot, Condition condition, int leadersWanted, boole
         return out.toBytes();
     }
 
-    static Heartbeat read(WireReader in, HeartbeatFormat format, int shardCount) {
-        Heartbeat heartbeat = new Heartbeat(in.i64(), format.read(in), in.u8(), in.bool(), in.choice(ProbeResult.ALL),
-                in.i64(), in.i64(), in.number(), format.hasDirectoryHash() ? Hash.read(in) : null, in.u8(),
+    static Heartbeat read(WireReader in, int shardCount) {
+        Heartbeat heartbeat = new Heartbeat(in.i64(), Condition.read(in), in.u8(), in.bool(),
+                in.choice(ProbeResult.ALL),
+                in.i64(), in.i64(), in.number(), Hash.read(in), in.u8(),
                 new BitSet(0));
         for (long bit = 0; in.hasMore();) {
             bit += in.number();

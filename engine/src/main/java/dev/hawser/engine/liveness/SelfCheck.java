@@ -190,13 +190,11 @@ public final class SelfCheck {
         return room() < Math.min(TIGHT_ROOM, usualRoom - margin);
     }
 
-    /** The median, so that one liar makes nobody busy. It is NaN if there are none, or one does not say. */
+    /** The median, so that one liar makes nobody busy. It is NaN if there are none. */
     public static double usualRoom(DoubleStream rooms) {
         double[] sorted = rooms.sorted().toArray();
         int count = sorted.length;
-        return count == 0 || Double.isNaN(sorted[count - 1])
-                ? Double.NaN
-                : (sorted[(count - 1) / 2] + sorted[count / 2]) / 2;
+        return count == 0 ? Double.NaN : (sorted[(count - 1) / 2] + sorted[count / 2]) / 2;
     }
 
     /** As a node is that compiles its code and catches up at once. The work of leading would swamp it. */

@@ -1,7 +1,6 @@
 package dev.hawser.engine.loop;
 
 import dev.hawser.consensus.Timing;
-import java.util.concurrent.TimeUnit;
 
 /** The engine's timers, in nanoseconds, all derived from the failure timeout. A replica's own are in {@link Timing}. */
 public record Timeouts(long failure) {
@@ -51,14 +50,6 @@ public record Timeouts(long failure) {
     /** How long a request with an unknown key or tenant waits for news from the directory, before it asks again or gives up. */
     public long directoryWait() {
         return failure / 3;
-    }
-
-    /**
-     * The same below level 3, at a node that hears the directory's leader only through others, who take time to notice its silence. Clients
-     * drop a refusal that takes 700 ms.
-     */
-    public long relayedDirectoryWait() {
-        return Math.max(directoryWait(), Math.min(failure * 5 / 6, TimeUnit.MILLISECONDS.toNanos(500)));
     }
 
     /** A wait for the disk or for the loop that is longer than this means that work is queueing. */

@@ -2,7 +2,6 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Slice;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -35,7 +34,6 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 4;
     /** A shard that has waited long has grown much, which must not all be sent at once. */
     private static final int MOST_FREE_SLICES = 16;
-    private static final int ECHOED_SLICE_BYTES = 256 << 10;
     /** What a shard's read counts as at least. */
     private static final int LEAST_READ_BYTES = 2048;
 
@@ -64,7 +62,7 @@ public final class CatchUp {
         final int node;
         final TreeSet<Waiting> queue = new TreeSet<>(
                 Comparator.comparingLong(Waiting::after).thenComparingLong(Waiting::number));
-        /** Slices are numbered on from a random start, so that no other probe's echo passes for a credit. */
+        /** Slices are numbered on from a random start, so that a credit from before a restart covers none. */
         long lastId;
         /** A credit covers all earlier slices too, so a lost one costs nothing. */
         long creditedId;
@@ -192,11 +190,6 @@ public final class CatchUp {
                 || (lane.reading == 0 && loop.now() - lane.activeAt > silence);
     }
 
-    /** The echo of a probe stands in for a credit while the cluster's level allows none. */
-    public void onEcho(int from, long echo) {
-        onCredit(from, echo, ECHOED_SLICE_BYTES);
-    }
-
     public void onCredit(int from, long id, int sliceBytes) {
         for (Lane lane : lanes.values()) {
             if (lane.node == from && id > lane.creditedId && id <= lane.lastId) {
@@ -250,7 +243,7 @@ public final class CatchUp {
             for (int i = 0; i < slices.size(); i++) {
                 deliver(reads.get(i), slices.get(i), lane);
             }
-            end(lane, reads.getFirst().shard, gain);
+            end(lane, gain);
         });
     }
 
@@ -321,11 +314,9 @@ public final class CatchUp {
                 each -> affected.test(each.backlog) && !isHeldBack(each.backlog) && each.lane.queue.add(each));
     }
 
-    private void end(Lane lane, int shard, int gainPercent) {
+    private void end(Lane lane, int gainPercent) {
         long id = ++lane.lastId;
         lane.activeAt = loop.now();
-        flusher.send(lane.node, loop.directory.level() >= Build.SECOND_LEVEL
-                ? new Message.SliceEnd(id, lane.urgency, gainPercent)
-                : new Message.Probe(shard, id));
+        flusher.send(lane.node, new Message.SliceEnd(id, lane.urgency, gainPercent));
     }
 }

@@ -1,7 +1,6 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Slice;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
@@ -45,7 +44,7 @@ final class CatchUpReader {
      */
     Slice read(int shard, long from, long pastTerm, int maxBytes, boolean shared) {
         // Entries that replace others must arrive in one message, which a run cannot share.
-        boolean inBulk = pastTerm == 0 && loop.directory.level() >= Build.SECOND_LEVEL;
+        boolean inBulk = pastTerm == 0;
         List<Stretch> parts = new ArrayList<>();
         try {
             int bytes = 0;

@@ -2,7 +2,6 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.LogResets;
 import dev.hawser.consensus.RaftLog;
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -138,7 +137,7 @@ public final class Repairs {
     /** Entries that were copied here as one run may lie apart at a peer. */
     private Message requestFor(Place place) {
         Store.Span span = loop.store.span(place.shard, place.index);
-        return span != null && span.first() < span.last() && loop.directory.level() >= Build.SECOND_LEVEL
+        return span != null && span.first() < span.last()
                 ? new Message.RunRepairRequest(place.shard, span.first())
                 : new Message.RepairRequest(place.shard, place.index);
     }

@@ -8,7 +8,6 @@ import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
@@ -241,10 +240,8 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public long recoveryTerm() {
-        return loop.directory.level() < Build.THIRD_LEVEL
-                ? 0
-                : Math.min(lastRecoveryTerm(),
-                        loop.directory.eras().term() + loop.platform.wallMillis() / 1000 - RECOVERY_EPOCH_SECONDS);
+        return Math.min(lastRecoveryTerm(),
+                loop.directory.eras().term() + loop.platform.wallMillis() / 1000 - RECOVERY_EPOCH_SECONDS);
     }
 
     @Override
@@ -254,24 +251,9 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean mayPassOver() {
-        return loop.directory.level() >= Build.SECOND_LEVEL;
-    }
-
-    @Override
-    public boolean mayRefuseAloud() {
-        return loop.directory.level() >= Build.SECOND_LEVEL;
-    }
-
-    @Override
     public boolean mayGoOnFrom(Replica replica) {
         // The directory's log is made again from the node's copy.
         return replica.shard() == Shards.DIRECTORY || replica.log().last().term() >= loop.directory.eras().term();
-    }
-
-    @Override
-    public boolean mayResume() {
-        return loop.directory.level() >= Build.THIRD_LEVEL;
     }
 
     @Override

@@ -184,7 +184,7 @@ public final class DirectoryFreshness {
         return !shards.failureDetector.peers(_ -> true).isEmpty();
     }
 
-    boolean isBehindPeers() {
+    private boolean isBehindPeers() {
         return !shards.failureDetector.peers(heartbeat -> !shards.failureDetector.holdsDirectoryOf(heartbeat))
                 .isEmpty();
     }

@@ -1,6 +1,5 @@
 package dev.hawser.engine.requests;
 
-import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -58,11 +57,6 @@ public final class DirectoryReads {
         loop = shards.loop;
     }
 
-    /** Below this level a peer may not know the question. */
-    public boolean isAvailable() {
-        return loop.directory.level() >= Build.THIRD_LEVEL;
-    }
-
     /** Gives true once the copy has all that was committed before now, or false if that cannot be shown in time. */
     public void await(Consumer<Boolean> current) {
         nextRound().calls.add(current);
@@ -70,10 +64,8 @@ public final class DirectoryReads {
     }
 
     public void onRequest(int from, Message.CommitRequest request) {
-        if (isAvailable()) {
-            nextRound().peers.put(from, request.id());
-            begin();
-        }
+        nextRound().peers.put(from, request.id());
+        begin();
     }
 
     public void onAnswer(long id, long commit) {

@@ -221,29 +221,8 @@ public final class RequestHandler {
                     handle(request, reservation, current ? Sync.CURRENT : Sync.IN_DOUBT, reply);
                 }
             };
-            shards.post(set -> {
-                if (directoryReads.isAvailable()) {
-                    directoryReads.await(again);
-                } else {
-                    judgeByHeartbeats(set, version, again);
-                }
-            });
+            shards.post(_ -> directoryReads.await(again));
         }
-    }
-
-    /** Below level 3, where no peer can be asked. It can be wrong in the first second after a cut. */
-    private void judgeByHeartbeats(ShardSet set, long version, Consumer<Boolean> current) {
-        long asked = set.loop.now();
-        Runnable judge = () -> current.accept(set.failureDetector.isInTouchSince(asked) && !freshness.isBehindPeers());
-        Runnable check = () -> {
-            if (loop.directory.version() == version && set.failureDetector.isInTouchSince(asked)
-                    && !set.failureDetector.hasHeardDirectorysLeaderSince(asked)) {
-                set.waits.until(asked + loop.timeouts.relayedDirectoryWait(), judge, judge);
-            } else {
-                judge.run();
-            }
-        };
-        set.waits.until(asked + loop.timeouts.directoryWait(), check, check);
     }
 
     /** Returns the reply if there is one at once. */

@@ -27,7 +27,7 @@ public final class StolenLink extends Framed<Consumer<WireWriter>> {
     private StolenLink(Sockets.Secured secured) {
         super(secured.channel());
         attach(Frame.MAX_BYTES);
-        enqueue(new Hello(PeerChannel.DATA, 1, System.currentTimeMillis(), "")::write);
+        enqueue(new Hello(PeerChannel.DATA, 1, System.currentTimeMillis(), "", 0)::write);
     }
 
     public static NodeKeys keysOf(Path nodeConfig) throws IOException {

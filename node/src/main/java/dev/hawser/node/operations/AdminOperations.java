@@ -112,8 +112,6 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH, (_, call) -> admin.flushArchive(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
-        operations.registerForAdmins(AdminClient.TENANTS,
-                operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).writeBrief(out))));
         operations.registerForAdmins(AdminClient.TENANT_STATES,
                 operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).write(out))), PROVISIONER);
         operations.registerForAdmins(AdminClient.REMOVALS,

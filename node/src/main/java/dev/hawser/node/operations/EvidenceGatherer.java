@@ -2,7 +2,6 @@ package dev.hawser.node.operations;
 
 import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.topology.Placement;
@@ -76,8 +75,7 @@ final class EvidenceGatherer {
                 })).join().given().values());
         if (seals.size() < Shards.majority(voters.size())) {
             throw ProofOperations.refusal(ErrorCode.UNAVAILABLE,
-                    "only " + seals.size() + " of the directory's members " + voters + " answered"
-                            + (directory.level() < Build.SECOND_LEVEL ? "; a majority must run this release" : ""));
+                    "only " + seals.size() + " of the directory's members " + voters + " answered");
         }
         return seals;
     }

@@ -6,7 +6,6 @@ import static dev.hawser.directory.records.Access.PROVISIONER;
 import dev.hawser.admin.RollCall;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
@@ -50,9 +49,9 @@ public final class RollCalls {
     /** Returns once all have answered, or no more do. */
     private Reply gather(byte[] encoded) throws InterruptedException {
         RollCall.Signed question = RollCall.Signed.decode(encoded);
-        if (directory.level() < Build.SECOND_LEVEL || question.asker(directory, System.currentTimeMillis()) == null) {
+        if (question.asker(directory, System.currentTimeMillis()) == null) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST,
-                    "a roll call needs the cluster's second level, and a signature of the last minute");
+                    "a roll call needs a signature of the last minute");
         }
         Operations.reserve(Resource.BYTES, RollCallTree.MOST_ANSWER_BYTES);
         BlockingQueue<byte[]> arrivals = new LinkedBlockingQueue<>();

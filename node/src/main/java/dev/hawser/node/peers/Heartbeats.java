@@ -1,5 +1,7 @@
 package dev.hawser.node.peers;
 
+import dev.hawser.directory.Build;
+import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -25,7 +27,7 @@ final class Heartbeats {
     void send(PeerState state) {
         Link data = state.data;
         if (data != null && state.heartbeat != null && state.heartbeat.hasRoom()) {
-            byte[] heartbeat = host.heartbeat(state.node, state.heartbeat.heartbeatFormat);
+            byte[] heartbeat = host.heartbeat(state.node);
             boolean wanted = state.address != null;
             long serial = data.serial;
             long frames = data.framesSent();
@@ -43,7 +45,19 @@ final class Heartbeats {
         Link data = state.data;
         if (data != null) {
             state.framesOwed = data.serial == serial && frames > data.framesReceived();
-            host.heard(link.peer, frame, link.heartbeatFormat);
+            host.heard(link.peer, frame);
+            refuseEarlierRelease(state);
+        }
+    }
+
+    /** Below level 3 an earlier release ignores messages that this one relies on, so catching up could stall. */
+    private void refuseEarlierRelease(PeerState state) {
+        if (state.newestLevel < host.newestLevel() && host.isBelowThirdLevel(state.node)) {
+            host.refused(Refusal.WRONG_VERSION);
+            host.alarm("node " + state.node + " is refused: it runs an earlier release below level 3; "
+                    + Build.WAY_TO_THIRD_LEVEL);
+            state.shun(System.nanoTime());
+            sever.accept(state);
         }
     }
 

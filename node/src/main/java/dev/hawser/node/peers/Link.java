@@ -1,6 +1,5 @@
 package dev.hawser.node.peers;
 
-import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.transport.Framed;
@@ -36,7 +35,6 @@ final class Link extends Framed<Consumer<WireWriter>> {
     final List<X509Certificate> chain;
     final boolean dialled;
     final boolean versionAgreed;
-    final HeartbeatFormat heartbeatFormat;
     /** The rank of the key that this node showed. */
     final long ownRank;
     /** Frames count only once the peer's key has been found in force. */
@@ -64,9 +62,6 @@ final class Link extends Framed<Consumer<WireWriter>> {
         this.chain = secured.chain();
         this.dialled = dialled;
         this.versionAgreed = Protocol.PEER.isAgreedOn(channel);
-        this.heartbeatFormat = Protocol.PEER.isNewestOn(channel)
-                ? HeartbeatFormat.VERSION_3
-                : HeartbeatFormat.VERSION_2;
         this.ownRank = Objects.requireNonNull(secured.local()).rank();
         this.roomBytes = roomBytes;
     }

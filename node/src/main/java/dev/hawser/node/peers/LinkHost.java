@@ -1,6 +1,5 @@
 package dev.hawser.node.peers;
 
-import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.transport.Refusal;
 import java.nio.ByteBuffer;
@@ -19,11 +18,17 @@ public interface LinkHost {
     /** A link has room again, or has been paused for the backlog. */
     void wake();
 
-    byte[] heartbeat(int to, HeartbeatFormat format);
+    byte[] heartbeat(int to);
 
-    void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format);
+    void heard(Peer from, ByteBuffer heartbeat);
 
     void lost(int node);
+
+    /** The highest level that this node's build knows. */
+    int newestLevel();
+
+    /** Whether this node's copy of the directory is below level 3, and that peer's has nothing more. */
+    boolean isBelowThirdLevel(int peer);
 
     /** Whether the node's own copy of the directory has heard of it. */
     boolean enlisted();

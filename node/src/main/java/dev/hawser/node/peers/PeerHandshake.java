@@ -1,5 +1,6 @@
 package dev.hawser.node.peers;
 
+import dev.hawser.directory.Build;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
@@ -55,9 +56,11 @@ final class PeerHandshake {
         }
         state.attempt = link;
         link.admit();
-        link.send(
-                new Hello(peerChannel, settings.boot(), Math.min(state.highestSerial + 1, WireReader.MAX_NUMBER),
-                        "")::write);
+        sendHello(link, peerChannel, Math.min(state.highestSerial + 1, WireReader.MAX_NUMBER), "");
+    }
+
+    private void sendHello(Link link, PeerChannel peerChannel, long serial, String refusal) {
+        link.send(new Hello(peerChannel, settings.boot(), serial, refusal, host.newestLevel())::write);
     }
 
     void greeted(Link link, Hello hello) {
@@ -84,8 +87,8 @@ final class PeerHandshake {
         if (!link.versionAgreed) {
             host.refused(Refusal.WRONG_VERSION);
             host.alarm("node " + link.peer.node() + " is refused: it " + Protocol.PEER.mismatch()
-                    + "; upgrade whichever node is older");
-            link.send(new Hello(peerChannel, settings.boot(), 0, Hello.UPGRADE)::write);
+                    + "; " + Build.WAY_TO_THIRD_LEVEL);
+            sendHello(link, peerChannel, 0, Hello.UPGRADE);
             link.loop().execute(link::close);
         }
         return !link.versionAgreed;
@@ -98,6 +101,8 @@ final class PeerHandshake {
             refusal = Refusal.RETIRED_KEY;
         } else if (node == settings.node()) {
             refusal = Refusal.WRONG_NODE;
+        } else if (links.state(node).isShunned(hello.boot(), System.nanoTime())) {
+            refusal = Refusal.WRONG_VERSION;
         } else if (links.state(node).isTwin(hello.boot())) {
             refusal = Refusal.TWIN;
             host.twin(node);
@@ -110,7 +115,8 @@ final class PeerHandshake {
             host.refused(refusal);
             link.shutOut();
             if (!link.dialled) {
-                link.send(new Hello(hello.peerChannel(), settings.boot(), 0, refusal.code())::write);
+                sendHello(link, hello.peerChannel(), 0,
+                        refusal == Refusal.WRONG_VERSION ? Hello.LEVEL_TOO_LOW : refusal.code());
             }
             link.loop().execute(link::close);
         }
@@ -127,11 +133,12 @@ final class PeerHandshake {
             links.sever(state);
             state.rebooted(hello.boot());
         }
+        state.newestLevel = hello.newestLevel();
         link.serial = hello.serial();
         link.admit();
         state.highestSerial = Math.max(state.highestSerial, link.serial);
         if (!link.dialled) {
-            link.send(new Hello(hello.peerChannel(), settings.boot(), link.serial, "")::write);
+            sendHello(link, hello.peerChannel(), link.serial, "");
         } else if (link.equals(state.attempt)) {
             state.dialEnded(true, System.nanoTime());
         }

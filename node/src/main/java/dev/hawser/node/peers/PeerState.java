@@ -10,6 +10,8 @@ final class PeerState {
     private static final int REMEMBERED_BOOTS = 8;
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LAST_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Then it is heard again, in case both copies of the directory were only behind. */
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     final int node;
     volatile @Nullable Link data;
@@ -25,6 +27,8 @@ final class PeerState {
     boolean triedHint;
     boolean wantedByPeer;
     long highestSerial;
+    /** As its {@link Hello} gave it. */
+    int newestLevel;
     /** A connection is being made; {@link #attempt} is that connection once it is authenticated. */
     boolean dialling;
     @Nullable
@@ -43,6 +47,7 @@ final class PeerState {
     private final Deque<Long> earlierBoots = new ArrayDeque<>();
     private long backoffNanos;
     private long failedAt;
+    private long shunnedUntil = System.nanoTime();
 
     PeerState(int node) {
         this.node = node;
@@ -75,7 +80,17 @@ final class PeerState {
         return boot != other && data != null && earlierBoots.contains(other);
     }
 
+    /** Refuses the process that is linked now. */
+    void shun(long now) {
+        shunnedUntil = now + SHUN_NANOS;
+    }
+
+    boolean isShunned(long other, long now) {
+        return boot == other && now - shunnedUntil < 0;
+    }
+
     void rebooted(long next) {
+        shunnedUntil -= SHUN_NANOS;
         earlierBoots.addFirst(boot);
         if (earlierBoots.size() > REMEMBERED_BOOTS) {
             earlierBoots.removeLast();

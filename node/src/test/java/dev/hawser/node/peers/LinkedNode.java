@@ -1,6 +1,6 @@
 package dev.hawser.node.peers;
 
-import dev.hawser.engine.liveness.HeartbeatFormat;
+import dev.hawser.directory.Build;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.KeyRing;
@@ -88,12 +88,12 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
-    public byte[] heartbeat(int to, HeartbeatFormat format) {
+    public byte[] heartbeat(int to) {
         return new byte[]{(byte) to};
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format) {
+    public void heard(Peer from, ByteBuffer heartbeat) {
         if (heartbeat.remaining() == 1 && heartbeat.get() == id
                 && Thread.currentThread().getName().startsWith("test-pulse")) {
             heartbeatsHeard.incrementAndGet();
@@ -103,6 +103,16 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     @Override
     public void lost(int node) {
         losses.incrementAndGet();
+    }
+
+    @Override
+    public int newestLevel() {
+        return Build.CURRENT.newestLevel();
+    }
+
+    @Override
+    public boolean isBelowThirdLevel(int peer) {
+        return false;
     }
 
     @Override

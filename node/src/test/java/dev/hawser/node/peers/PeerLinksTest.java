@@ -223,7 +223,7 @@ class PeerLinksTest {
     void aLinkThatIsCutHalfwayThroughAFrameIsNotCalledOversized() throws Exception {
         LinkedNode one = start(1);
         WireWriter hello = new WireWriter();
-        new Hello(PeerChannel.DATA, 7, 1, "").write(hello);
+        new Hello(PeerChannel.DATA, 7, 1, "", 0).write(hello);
         Channel link = Sockets.dial(strangers.next(),
                 nodeKey(authority, cluster.genesis().cluster(), 3).dialling(one.trust.peers()), one.address, 5000,
                 secured -> secured.channel()).join();

@@ -46,7 +46,7 @@ public sealed interface Message {
         }
     }
 
-    /** Stands for an {@link Append} of one sealed batch, to a member that is behind. From level 2. */
+    /** Stands for an {@link Append} of one sealed batch, to a member that is behind. */
     record Copy(int shard, long term, Run run) implements ForShard {
         @Override
         public int entryWeight() {
@@ -117,13 +117,13 @@ public sealed interface Message {
     /** Answers a {@link VoteRequest}. */
     record VoteResponse(int shard, Ballot ballot, Vote vote) implements ForShard {}
 
-    /** At level 2: the sender denies the receiver its vote in this term, and has given it to {@code votedFor}, or 0. */
+    /** The sender denies the receiver its vote in this term, and has given it to {@code votedFor}, or 0. */
     record VoteRefusal(int shard, long term, int votedFor) implements ForShard {}
 
     /** The leader gives up its term, and names who should stand first, or 0. */
     record Resign(int shard, long term, int successor) implements ForShard {}
 
-    /** From the leader, at level 2: a majority holds the term's first entry, and the receiver should stand aside. */
+    /** From the leader: a majority holds the term's first entry, and the receiver should stand aside. */
     record PassOver(int shard, long term) implements ForShard {}
 
     /** The sender has synced a promise to count in no majority for a log that lacks this term's first entry. */
@@ -141,7 +141,7 @@ public sealed interface Message {
     /** Asks for the sealed batch that holds a committed entry, because the sender's copy is damaged. */
     record RepairRequest(int shard, long index) implements ForShard {}
 
-    /** The same for the entries from an index to their run's end, which the receiver may hold apart. From level 2. */
+    /** The same for the entries from an index to their run's end, which the receiver may hold apart. */
     record RunRepairRequest(int shard, long from) implements ForShard {}
 
     /** Answers a {@link RepairRequest} or a {@link RunRepairRequest}. */
@@ -152,7 +152,7 @@ public sealed interface Message {
         }
     }
 
-    /** About a shard's archive. From level 2. */
+    /** About a shard's archive. */
     sealed interface ForArchive extends ForShard {
     }
 
@@ -169,7 +169,7 @@ public sealed interface Message {
     record LinkedBaseOffer(int shard, SealedBatch control, Checkpoint checkpoint) implements ForArchive {}
 
     /**
-     * The sender cannot reach the archive. From level 3.
+     * The sender cannot reach the archive.
      *
      * @param part 0 for the base itself, and from 1 for the objects of its heads
      */
@@ -178,7 +178,7 @@ public sealed interface Message {
     /** Answers a {@link BaseRequest}. */
     record BasePart(int shard, byte[] bytes) implements ForArchive {}
 
-    /** The leader asks which archived entries the receiver keeps, and has it read back those through this one. From level 3. */
+    /** The leader asks which archived entries the receiver keeps, and has it read back those through this one. */
     record KeptRequest(int shard, long readThrough) implements ForArchive {}
 
     /**
@@ -191,13 +191,13 @@ public sealed interface Message {
     record Kept(int shard, long passedOver, long readThrough, long certified, boolean counts) implements ForArchive {}
 
     /**
-     * Follows a slice of stored entries, and asks for a {@link Credit}. From level 2.
+     * Follows a slice of stored entries, and asks for a {@link Credit}.
      *
      * @param gainPercent the part of the slice that did more than keep pace with new appends
      */
     record SliceEnd(long id, Urgency urgency, int gainPercent) implements Message {}
 
-    /** The sender has stored the slices through {@code id}, and has time for another of this size. From level 2. */
+    /** The sender has stored the slices through {@code id}, and has time for another of this size. */
     record Credit(long id, int sliceBytes) implements Message {}
 
     /** Asks for directory deltas after a version, and so also announces that the sender has reached it. */
@@ -211,16 +211,16 @@ public sealed interface Message {
         }
     }
 
-    /** Asks how far the directory has committed, as of a time after this arrives. From level 3. */
+    /** Asks how far the directory has committed, as of a time after this arrives. */
     record CommitRequest(long id) implements Message {}
 
     /** Answers a {@link CommitRequest}. */
     record CommitAnswer(long id, long commit) implements Message {}
 
-    /** An operator's question, which each node passes to its other peers. It carries its own credential. From level 2. */
+    /** An operator's question, which each node passes to its other peers. It carries its own credential. */
     record RollCall(Id128 id, byte[] question) implements Message {}
 
-    /** One node's sealed answer, on its way back along the {@link RollCall}'s path. From level 2. */
+    /** One node's sealed answer, on its way back along the {@link RollCall}'s path. */
     record RollAnswer(Id128 id, byte[] answer) implements Message {
         public int weight() {
             return 128 + answer.length;

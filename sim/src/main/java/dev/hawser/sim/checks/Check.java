@@ -34,7 +34,7 @@ public abstract class Check implements Watcher {
                 new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new Freezes(world),
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
-                new Landmarks(world), new BlockLandmarks(world), new RunsNeedTheirLevel(world), new WayBack(world),
+                new Landmarks(world), new BlockLandmarks(world), new WayBack(world),
                 new OnlyArchivedIsTrimmed(world), new WholeDirectory(world))
                 .forEach(world::watch);
     }

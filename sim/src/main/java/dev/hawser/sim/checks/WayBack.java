@@ -1,23 +1,22 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.directory.Build;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.WatchedStore;
-import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
-import java.util.Set;
+import dev.hawser.storage.StoredBase;
+import org.jspecify.annotations.Nullable;
 
-/** Until the cluster's level has risen, a node sends and stores nothing that the release before cannot take. */
+/** Until the cluster's level has risen, a node sends and stores nothing that the release before cannot read. */
 final class WayBack extends Check {
-    /** What that release knows. A new kind of message is refused here until it waits for the level. */
-    private static final Set<Class<? extends Message>> KNOWN = Set.of(Message.Append.class, Message.Entries.class,
-            Message.BlockAck.class, Message.AnnounceTerm.class, Message.Ack.class, Message.Probe.class,
-            Message.VoteRequest.class, Message.VoteResponse.class, Message.Resign.class, Message.CosignRequest.class,
-            Message.Cosignature.class, Message.CheckpointMessage.class, Message.RepairRequest.class,
-            Message.RepairResponse.class, Message.Pull.class, Message.Deltas.class, Message.Vouched.class,
-            Message.Report.class);
+    private static final Vocabulary RELEASED = Vocabulary.load("level-3.txt");
+    /** States last for many turns, and a look at each turn would slow the simulator. */
+    private static final int TURNS_PER_LOOK = 17;
+
+    private long turns;
 
     WayBack(World world) {
         super(world, "way back");
@@ -25,23 +24,37 @@ final class WayBack extends Check {
 
     @Override
     public void sent(Boot from, int to, Message message) {
-        require(KNOWN.contains(message.getClass()) || hasRisen(from),
-                () -> from + " sends, before the level has risen, " + Words.of(message));
+        requireKnown(from, "sends", message);
+    }
+
+    @Override
+    public void storing(Boot boot, SealedBatch batch) {
+        requireKnown(boot, "stores", batch);
+    }
+
+    @Override
+    public void rebasing(Boot boot, StoredBase base) {
+        requireKnown(boot, "stores", base);
     }
 
     @Override
     public void stepped(Boot boot) {
-        if (!hasRisen(boot)) {
-            LogPosition pin = boot.machine.pin();
-            require(pin == null || pin.index() == 0, () -> boot + " pins the directory before the level has risen");
+        if (!hasRisen(boot) && ++turns % TURNS_PER_LOOK == 0) {
             for (WatchedStore.Shadow shadow : boot.store().shadows().values()) {
-                require(shadow.syncedHardState.fence() == 0, () -> boot + " saves a fence before the level has risen");
+                requireKnown(boot, "stores", shadow.syncedHardState);
             }
+            FailureDetector detector = boot.engine().failureDetector();
+            detector.peers(_ -> true).forEach(peer -> requireKnown(boot, "is sent", detector.of(peer)));
         }
+    }
+
+    private void requireKnown(Boot boot, String verb, @Nullable Object value) {
+        String unknown = hasRisen(boot) ? null : RELEASED.firstUnknown(value);
+        require(unknown == null, () -> boot + " " + verb + " " + unknown + " below level " + Build.FOURTH_LEVEL);
     }
 
     /** The history learns of the rise only when the turn in which a node applied it has ended. */
     private boolean hasRisen(Boot boot) {
-        return Math.max(history.directory().level(), boot.engine().directory().level()) >= Build.SECOND_LEVEL;
+        return Math.max(history.directory().level(), boot.engine().directory().level()) >= Build.FOURTH_LEVEL;
     }
 }

@@ -2,8 +2,6 @@ package dev.hawser.sim.world;
 
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
-import dev.hawser.directory.Build;
-import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
@@ -257,15 +255,12 @@ public final class Network {
         if (!carries(wire.from.machine, wire.to.machine) || wire.to.isPaused()) {
             return;
         }
-        // Until the cluster's level has risen, some links stand for those to a node of the release before.
-        HeartbeatFormat format = world.history.directory().level() < Build.SECOND_LEVEL
-                && (wire.from.node() + wire.to.node()) % 2 == 0 ? HeartbeatFormat.VERSION_2 : HeartbeatFormat.VERSION_3;
-        byte[] heartbeat = wire.from.engine().failureDetector().heartbeat(wire.to.node(), format);
+        byte[] heartbeat = wire.from.engine().failureDetector().heartbeat(wire.to.node());
         wire.to.later(world.shape.linkNanos() + lag(wire.from, wire.to) / 2, () -> {
             Wire back = reverse(wire);
             if (back != null) {
                 back.silentHeartbeats = 0;
-                wire.to.engine().failureDetector().heard(wire.shown, ByteBuffer.wrap(heartbeat), format);
+                wire.to.engine().failureDetector().heard(wire.shown, ByteBuffer.wrap(heartbeat));
             }
         });
     }

@@ -1,6 +1,5 @@
 package dev.hawser.sim.scenarios;
 
-import static dev.hawser.engine.liveness.HeartbeatFormat.VERSION_3;
 import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -12,7 +11,6 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -21,7 +19,6 @@ import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Watcher;
-import dev.hawser.testkit.KnownBug;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -33,8 +30,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
 class CutOffTest {
@@ -68,12 +63,11 @@ class CutOffTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Build.SECOND_LEVEL, Build.THIRD_LEVEL})
-    void nodesThatAreCutOffDoNotCallANewKeyUnknown(int level) {
+    @Test
+    void nodesThatAreCutOffDoNotCallANewKeyUnknown() {
         for (int cut = 1; cut <= 2; cut++) {
             int nodes = cut;
-            Stage.play(1, Shape.plain(5, 5, 1), level, s -> {
+            Stage.play(1, Shape.plain(5, 5, 1), s -> {
                 String token = s.commit().token();
                 s.settle();
                 s.isolate(List.of(s.e, s.d).subList(0, nodes).toArray(Machine[]::new));
@@ -91,38 +85,27 @@ class CutOffTest {
     /** Each hears the other, which is half of its peers, and for a while takes it for a way to the directory. */
     @Test
     void norDoesAPairThatSharesAShard() {
-        for (int level : new int[]{Build.SECOND_LEVEL, Build.THIRD_LEVEL}) {
-            for (long after : new long[]{0, SECOND / 2, SECOND, 2 * SECOND}) {
-                playWithDirectoryApart(level, s -> {
-                    String token = s.commit().token();
-                    s.run(3 * SECOND);
-                    s.isolate(s.a, s.b);
-                    Request read = readWithNewKey(s, token);
-                    s.run(after);
-                    assertRefused(s.ask(s.a, read), ErrorCode.BEHIND);
-                    s.network.heal();
-                    s.settle();
-                    s.run(2 * SECOND);
-                    long asked = s.world.scheduler.now();
-                    assertRefused(s.ask(s.a, foreignKey()), ErrorCode.UNAUTHENTICATED);
-                    assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
-                });
-            }
+        for (long after : new long[]{0, SECOND / 2, SECOND, 2 * SECOND}) {
+            playWithDirectoryApart(s -> {
+                String token = s.commit().token();
+                s.run(3 * SECOND);
+                s.isolate(s.a, s.b);
+                Request read = readWithNewKey(s, token);
+                s.run(after);
+                assertRefused(s.ask(s.a, read), ErrorCode.BEHIND);
+                s.network.heal();
+                s.settle();
+                s.run(2 * SECOND);
+                long asked = s.world.scheduler.now();
+                assertRefused(s.ask(s.a, foreignKey()), ErrorCode.UNAUTHENTICATED);
+                assertTrue(s.world.scheduler.now() - asked < 6 * SECOND / 10, "a client still waits for it");
+            });
         }
     }
 
     @Test
     void norDoesANodeBehindASlowPeer() {
-        playWithDirectoryApart(Build.THIRD_LEVEL, s -> assertRefused(askBehindASlowPeer(s), ErrorCode.BEHIND));
-    }
-
-    /** No message of that level lets a node ask how far the directory has come. */
-    @Test
-    void atLevelTwoANodeBehindASlowPeerCallsANewKeyUnknownJustAfterACut() {
-        playWithDirectoryApart(Build.SECOND_LEVEL, s -> {
-            Reply reply = askBehindASlowPeer(s);
-            KnownBug.shows("UNAUTHENTICATED", () -> assertRefused(reply, ErrorCode.BEHIND));
-        });
+        playWithDirectoryApart(s -> assertRefused(askBehindASlowPeer(s), ErrorCode.BEHIND));
     }
 
     /** A hears of the directory only through B, and learns late that B is cut off. */
@@ -141,7 +124,7 @@ class CutOffTest {
 
     @Test
     void aNodeBehindASlowPeerStillRefusesAnotherClustersKey() {
-        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+        playWithDirectoryApart(s -> {
             putBehindASlowPeer(s);
             assertRefused(s.ask(s.a, foreignKey()), ErrorCode.UNAUTHENTICATED);
         });
@@ -149,7 +132,7 @@ class CutOffTest {
 
     @Test
     void anAnswerToAnEarlierQuestionRefusesNoNewKey() {
-        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+        playWithDirectoryApart(s -> {
             String token = s.commit().token();
             Stage.Dam answers = s.dam((_, _, message) -> message instanceof Message.CommitAnswer);
             s.dam((_, to, message) -> to == s.a.node && message instanceof Message.Deltas);
@@ -165,7 +148,7 @@ class CutOffTest {
 
     @Test
     void aFloodOfUnknownKeysCostsEachNodeOneQuestionATick() {
-        playWithDirectoryApart(Build.THIRD_LEVEL, s -> {
+        playWithDirectoryApart(s -> {
             int[] questions = new int[s.nodes.size() + 1];
             s.world.watch(new Watcher() {
                 @Override
@@ -185,8 +168,8 @@ class CutOffTest {
         });
     }
 
-    private static void playWithDirectoryApart(int level, Consumer<Stage> script) {
-        Stage.play(1, Shape.plain(6, 3, 1), level, s -> {
+    private static void playWithDirectoryApart(Consumer<Stage> script) {
+        Stage.play(1, Shape.plain(6, 3, 1), s -> {
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.c, s.d, s.e));
             s.recover();
             script.accept(s);
@@ -245,12 +228,11 @@ class CutOffTest {
         Stage.play(1, SHAPE, s -> {
             String token = s.commit().token();
             s.settle();
-            byte[] allIsWell = s.d.boot().engine().failureDetector().heartbeat(s.e.node, VERSION_3);
+            byte[] allIsWell = s.d.boot().engine().failureDetector().heartbeat(s.e.node);
             s.isolate(s.e);
             s.operator.revokeCredential(s.key);
             for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
-                s.e.boot().engine().failureDetector().heard(Stage.peer(s.d.signer()), ByteBuffer.wrap(allIsWell),
-                        VERSION_3);
+                s.e.boot().engine().failureDetector().heard(Stage.peer(s.d.signer()), ByteBuffer.wrap(allIsWell));
                 s.run(50 * MILLI);
             }
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
@@ -270,12 +252,12 @@ class CutOffTest {
             s.assume(s.replica(liars.getFirst()) == null);
             Map<Machine, byte[]> allIsWell = new LinkedHashMap<>();
             liars.forEach(liar -> allIsWell.put(liar,
-                    liar.boot().engine().failureDetector().heartbeat(victim.node, VERSION_3)));
+                    liar.boot().engine().failureDetector().heartbeat(victim.node)));
             s.isolate(victim);
             s.operator.revokeCredential(s.key);
             for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
                 allIsWell.forEach((liar, heartbeat) -> victim.boot().engine().failureDetector()
-                        .heard(Stage.peer(liar.signer()), ByteBuffer.wrap(heartbeat), VERSION_3));
+                        .heard(Stage.peer(liar.signer()), ByteBuffer.wrap(heartbeat)));
                 s.run(50 * MILLI);
             }
             assertTrue(victim.boot().engine().isCurrent());

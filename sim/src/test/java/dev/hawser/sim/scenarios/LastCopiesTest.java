@@ -8,7 +8,6 @@ import static dev.hawser.sim.scenarios.Archiving.isFull;
 import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.objects;
 import static dev.hawser.sim.scenarios.Archiving.playArchived;
-import static dev.hawser.sim.scenarios.Archiving.playKeeping;
 import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.MILLI;
@@ -19,7 +18,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
@@ -215,22 +213,6 @@ class LastCopiesTest {
             s.b.start();
             countsOnlyOnceMended(s, damaged, s.b);
             emptyAndWait(s, s.c);
-        });
-    }
-
-    /** No message of that level lets a leader ask what its members keep. */
-    @Test
-    void atLevelTwoMembersThatAreEmptiedInTurnLoseADamagedVolume() {
-        playKeeping(Build.SECOND_LEVEL, (s, archivist) -> {
-            archive(s, archivist, 20);
-            keepLittle(s, archivist, members(s));
-            String damaged = damageNextVolume(s, archivist);
-            long end = s.replica(s.a).log().archived().through();
-            assertTrue(members(s).stream().allMatch(member -> trimmed(member) < end));
-            members(s).forEach(member -> emptyAndWait(s, member));
-            KnownBug.shows("no copy is left",
-                    () -> assertTrue(members(s).stream().anyMatch(member -> trimmed(member) < end), "no copy is left"));
-            flipABit(s, damaged);
         });
     }
 

@@ -28,7 +28,6 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -247,24 +246,9 @@ class MisledReplicaTest {
         });
     }
 
-    /** Nobody can stand aside, and the ends of the others' logs cannot commit without E. */
-    @Test
-    void atTheFirstLevelAnEarlierCommitIsTheProof() {
-        Stage.playAtFirstLevel(s -> {
-            String token = misleadAfterTwoRotations(s, 20);
-            s.run(SECOND);
-            s.b.kill();
-            s.c.kill();
-            s.b.start();
-            s.c.start();
-            s.run(5 * SECOND);
-            assertMendsItself(s, token);
-        });
-    }
-
     /** Nothing has committed since the fork, so the others can sign no rival. */
     @Test
-    void atTheFirstLevelAShardWithNoProofAgainstItsMisledMemberNeedsAVouch() {
+    void aShardWithNoProofAgainstItsMisledMemberGoesOnAtTheFirstLevel() {
         Stage.playAtFirstLevel(s -> {
             List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
             s.isolate(s.e);
@@ -278,8 +262,7 @@ class MisledReplicaTest {
             acks.remove();
             s.allBut(s.e).forEach(Machine::start);
             s.network.heal();
-            KnownBug.shows("the shard serves", () -> s.until("the shard serves", () -> s.replica(s.c).answers()));
-            s.allBut(s.e).forEach(node -> s.operator.vouch(node.boot(), false));
+            s.until("the shard serves", () -> s.replica(s.c).answers());
             s.settle();
             assertEquals(s.read(s.c, null).events(), s.read(s.e, null).events());
         });

@@ -15,7 +15,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Eras;
-import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
@@ -145,13 +144,12 @@ class PinnedDirectoryTest {
                     && node.boot().engine().replica(DIRECTORY) == null).findAny().orElseThrow();
             Machine liar = s.world
                     .machine(spare.boot().engine().directory().peersOf(spare.node).keySet().iterator().next());
-            byte[] allIsWell = liar.boot().engine().failureDetector().heartbeat(spare.node, HeartbeatFormat.VERSION_3);
+            byte[] allIsWell = liar.boot().engine().failureDetector().heartbeat(spare.node);
             String key = s.world.keys.adminKey();
             s.isolate(spare);
             s.operator.revokeCredential(key);
             for (int i = 0; i < 40 * SECOND / (50 * MILLI); i++) {
-                spare.boot().engine().failureDetector().heard(Stage.peer(liar.signer()), ByteBuffer.wrap(allIsWell),
-                        HeartbeatFormat.VERSION_3);
+                spare.boot().engine().failureDetector().heard(Stage.peer(liar.signer()), ByteBuffer.wrap(allIsWell));
                 s.run(50 * MILLI);
             }
             Reply aboutNobody = s.ask(spare, new Request.Locate(key, "nobody"));

@@ -17,7 +17,6 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,16 +76,10 @@ class ReturningMemberTest {
         });
     }
 
-    /** Below level 3 a recovery uses the lost terms again, and from there it leaps past them. */
-    private static void atBothLevels(Consumer<Stage> script) {
-        Stage.playAtLevel(Build.SECOND_LEVEL, Shape.plain(8, 5, 1), script);
-        Stage.play(Shape.plain(8, 5, 1), script);
-    }
-
     /** {@code beforeItReturns} says how many events it has added. */
     private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
             ToIntFunction<Stage> beforeItReturns) {
-        atBothLevels(s -> {
+        Stage.play(Shape.plain(8, 5, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
@@ -121,7 +114,7 @@ class ReturningMemberTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
     void soAreTwoThatReturnAsAThirdRestarts(int secondsApart, int lostTerms) {
-        atBothLevels(s -> {
+        Stage.play(Shape.plain(8, 5, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
             s.recover();
@@ -156,23 +149,16 @@ class ReturningMemberTest {
     /** Neither history is on a majority of the disks. The emptied one must not decide, by copying the longer. */
     @ParameterizedTest
     @CsvSource(textBlock = """
-            3, 3, 0, false, false
-            3, 3, 3, true, false
-            3, 5, 3, false, false
-            3, 3, 3, false, true
-            3, 5, 0, true, true
-            2, 3, 3, true, false
-            2, 3, 3, false, true
-            2, 5, 0, false, false
+            3, 0, false, false
+            3, 3, true, false
+            5, 3, false, false
+            3, 3, false, true
+            5, 0, true, true
+            5, 0, false, false
             """)
-    void aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery(int level, int replicas, int lostTerms,
-            boolean soundRestart, boolean trims) {
-        returnBesideAnEmptiedDisk(level, replicas, lostTerms, soundRestart, trims);
-    }
-
-    private static void returnBesideAnEmptiedDisk(int level, int replicas, int lostTerms, boolean soundRestart,
+    void aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery(int replicas, int lostTerms, boolean soundRestart,
             boolean trims) {
-        Stage.playAtLevel(level, Shape.plain(8, replicas, 1), s -> {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, replicas, 1), s -> {
             List<Machine> members = s.nodes.subList(0, replicas);
             List<Machine> lost = members.subList(0, replicas / 2 + 1);
             List<Machine> away = members.subList(lost.size(), replicas);

@@ -126,7 +126,7 @@ final class Stage {
         play(PLAYS, shape, script);
     }
 
-    /** In a cluster that an earlier release may still run in. */
+    /** In an old cluster that was upgraded with a full stop, and has yet to raise its level. */
     static void playAtFirstLevel(Consumer<Stage> script) {
         play(PLAYS, Shape.plain(5, 5, 1), Build.FIRST_LEVEL, script);
     }

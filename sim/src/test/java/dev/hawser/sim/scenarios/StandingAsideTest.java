@@ -175,22 +175,6 @@ class StandingAsideTest {
         });
     }
 
-    @Test
-    void nobodyAsksOrStandsAsideBeforeTheLevelHasRisen() {
-        Stage.playAtFirstLevel(s -> {
-            s.isolate(s.e);
-            s.commit(s.a);
-            starve(s, s.e);
-            s.nodes.forEach(Machine::cutPower);
-            s.network.heal();
-            s.nodes.forEach(Machine::start);
-            s.until("E follows a new leader",
-                    () -> s.replica(s.e).term() > s.last(s.e).term() && s.replica(s.e).leader() != 0);
-            s.deliver(s.world.machine(s.replica(s.e).leader()), s.e, new Message.PassOver(0, s.replica(s.e).term()));
-            s.never(2 * SECOND, "E saves a fence", () -> s.replica(s.e).hardState().fence() > 0);
-        });
-    }
-
     /** No leader asks so early, but the rule does not rest on that. */
     @Test
     void promisesMakeNoMajorityOfHolders() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record FileHeader(FolderIdentity identity, long fileBytes, long end, int records, int format) {
     /** What this release writes at first. Each format only adds kinds of record, so older files are read as they are. */
     static final int FORMAT = 2;
-    /** With bases and fences, which come only at the cluster's second level. Only the anchor says so. */
+    /** With bases and fences. Only the anchor says so. */
     static final int NEWEST_FORMAT = 3;
     static final int BYTES = 128;
     private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
