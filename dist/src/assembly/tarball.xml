@@ -20,6 +20,10 @@
       <outputDirectory>prometheus</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>src/main/grafana</directory>
+      <outputDirectory>grafana</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../verifier</directory>
       <outputDirectory>verifier</outputDirectory>
     </fileSet>

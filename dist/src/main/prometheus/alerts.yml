@@ -72,7 +72,7 @@ groups:
           summary: "A removed node or a retired key keeps calling {{ $labels.instance }}."
           description: "Stop that process, or enrol the node again."
       - alert: HawserAlarm
-        expr: increase(hawser_alarms_total[10m]) > 0
+        expr: increase(hawser_alarms_total[10m]) > 0 or hawser_alarms_active > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raised an alarm."

@@ -25,13 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param archive null if its release does not say
  * @param backfilling whether it has yet to find some of the directory's history from before its base
  * @param formerReplicas what it still keeps of shards that have moved away
+ * @param traffic null if its release does not say
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
         long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
-        List<ReplicaStatus> formerReplicas) {
+        List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -55,7 +56,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
             fitness.write(out);
         }
         return out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
-                .list(formerReplicas, ReplicaStatus::write).toBytes();
+                .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -65,7 +66,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
                 in.hasMore() && in.bool() ? NodeFitness.read(in) : null, in.hasMore() ? in.number() : 0,
                 in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool(),
-                in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of());
+                in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of(),
+                in.hasMore() ? in.optional(NodeTraffic::read) : null);
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

@@ -93,7 +93,7 @@ class ClusterDiagnosisTest {
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
-                    copiedPerSecond, null, backfilling.contains(node.id()), List.of());
+                    copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);

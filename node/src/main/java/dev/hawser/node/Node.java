@@ -33,6 +33,8 @@ import dev.hawser.node.runtime.NativeEcdsa;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.node.runtime.RefusalCounts;
+import dev.hawser.node.runtime.SlowRequests;
+import dev.hawser.node.runtime.TrafficMeter;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
@@ -64,6 +66,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** One running node: its store, engine, links and ports. Several can live in one process. */
 public final class Node implements NodeContext, AutoCloseable {
@@ -79,6 +82,8 @@ public final class Node implements NodeContext, AutoCloseable {
     private final ConnectionBuffers buffers;
     private final Wiring wiring;
     private final ArchiveWatch archive;
+    private final TrafficMeter traffic;
+    private final SlowRequests slowRequests;
     private final Operations operations;
     private final HawserClient client;
 
@@ -131,6 +136,10 @@ public final class Node implements NodeContext, AutoCloseable {
                                 + " of, such as a drill; move it away, and start the node again with an empty one");
             }
             archive = new ArchiveWatch(wiring.engine, config.data(), alarms::log);
+            traffic = new TrafficMeter(parts.latencies(), () -> Stream.of(ErrorCode.values())
+                    .filter(code -> code.isPassing() && code != ErrorCode.MISROUTED)
+                    .mapToLong(wiring.engine.counters()::refused).sum(), System::nanoTime);
+            slowRequests = new SlowRequests(config.slowRequest(), System::nanoTime, alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
             fallBack.register(operations);
@@ -198,9 +207,13 @@ public final class Node implements NodeContext, AutoCloseable {
         Future<?> reviews = threads().heartbeats().scheduleWithFixedDelay(wiring.keyRotation::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
-        Future<?> watches = threads().heartbeats().scheduleWithFixedDelay(archive::tick, ArchiveWatch.TICK_SECONDS,
-                ArchiveWatch.TICK_SECONDS, TimeUnit.SECONDS);
-        onClose(() -> watches.cancel(false));
+        repeat(archive::tick, ArchiveWatch.TICK_SECONDS);
+        repeat(traffic::tick, TrafficMeter.TICK_SECONDS);
+    }
+
+    private void repeat(Runnable task, long seconds) {
+        Future<?> repeats = threads().heartbeats().scheduleWithFixedDelay(task, seconds, seconds, TimeUnit.SECONDS);
+        onClose(() -> repeats.cancel(false));
     }
 
     private ClientPort.Handler handlerFor(Sockets.Secured secured) {
@@ -250,8 +263,10 @@ public final class Node implements NodeContext, AutoCloseable {
     private PassFilter.Inside dispatcher(BooleanSupplier holdsAuthority) {
         return (request, reservation, reply) -> {
             switch (request) {
-                case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
-                case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
+                case Request.Append _ -> wiring.engine.handle(request, reservation,
+                        slowRequests.time(request, latencies().appends(), reply));
+                case Request.Read _ ->
+                    wiring.engine.handle(request, reservation, slowRequests.time(request, latencies().reads(), reply));
                 case Request.Call call -> operations.handle(call, holdsAuthority, reservation, reply);
                 case Request.AskTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
                 case Request.OpenTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
@@ -326,6 +341,16 @@ public final class Node implements NodeContext, AutoCloseable {
     @Override
     public Latencies.OfNode latencies() {
         return parts.latencies();
+    }
+
+    @Override
+    public TrafficMeter traffic() {
+        return traffic;
+    }
+
+    @Override
+    public SlowRequests slowRequests() {
+        return slowRequests;
     }
 
     @Override

@@ -15,7 +15,7 @@ public final class Counters {
         /** Appends that this node led to a commit. */
         APPENDS, DUPLICATES, READS, FEED_PAGES,
         /** Entries written to this node's log, as leader or follower. */
-        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS,
+        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED,
         /** Those of the stored bytes that were over ten minutes old, or from before this node started. */
         HISTORY_BYTES_STORED,
         /** Terms won: at the request of the leader before, or otherwise. */

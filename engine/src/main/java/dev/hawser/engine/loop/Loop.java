@@ -144,13 +144,12 @@ public final class Loop extends LoopView {
     }
 
     public void alarm(String message) {
-        counters.add(Counters.Kind.ALARMS, 1);
+        platform.alarm(message);
         if (!alarms.contains(message)) {
             if (alarms.size() == REMEMBERED_ALARMS) {
                 alarms.removeFirst();
             }
             alarms.add(message);
-            platform.alarm(message);
         }
     }
 

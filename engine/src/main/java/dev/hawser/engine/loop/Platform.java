@@ -95,7 +95,7 @@ public interface Platform {
     /** Writes a line to the node's log. */
     void log(String message);
 
-    /** Tells the operator of something that needs attention. */
+    /** Tells the operator of something that needs attention. It may be repeated at any rate. */
     void alarm(String message);
 
     /** Withdraws an alarm whose cause is over. */

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param memoryBytes shared out among the caches and queues
  * @param failureTimeout how long a peer may be stuck before its shards elect other leaders
  * @param repairGrace how long a peer may be away before its replicas are rebuilt elsewhere
+ * @param slowRequest from how long on a request is logged
  * @param networkThreads 0 to choose by {@code cores}
  * @param cores this node's share of the machine, which paces its flushes
  * @param leaderRate see {@link Settings#withLeaderRate}
@@ -29,10 +30,12 @@ import java.util.stream.Stream;
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
         Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
+        Duration slowRequest,
         int networkThreads, double cores, int leaderRate, long localRetentionBytes, HttpsSettings https) {
     public static final String FILE_NAME = "node.conf";
 
-    private static final List<String> TUNING = List.of("memory", "failure-timeout", "repair-grace", "network-threads",
+    private static final List<String> TUNING = List.of("memory", "failure-timeout", "repair-grace", "slow-request",
+            "network-threads",
             "cores", "leader-rate", "local-retention");
     private static final List<String> HTTPS_FILES = List.of(HttpsSettings.CERTIFICATE, HttpsSettings.KEY);
     private static final List<String> NAMES = Stream.of(
@@ -71,6 +74,7 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                         Duration.ofMillis(Settings.DEFAULT_FAILURE_MILLIS)),
                 settings.optional("repair-grace", value -> duration(value, 1000),
                         Duration.ofMillis(Settings.DEFAULT_REPAIR_GRACE_MILLIS)),
+                settings.optional("slow-request", value -> duration(value, 1), Duration.ofMillis(500)),
                 settings.optional("network-threads", value -> number(value, 0, 64), 0),
                 settings.optional("cores", NodeConfig::cores,
                         (double) Runtime.getRuntime().availableProcessors() / nodesInProcess),

@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.node.runtime.SlowRequests;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
@@ -43,7 +44,8 @@ final class HttpApi {
     private final Endpoints endpoints = new Endpoints();
     private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
 
-    HttpApi(Backend backend, HttpLimits limits, ConnectionBuffers buffers, Consumer<Refusal> refused) {
+    HttpApi(Backend backend, HttpLimits limits, ConnectionBuffers buffers, Consumer<Refusal> refused,
+            SlowRequests slow) {
         this.backend = backend;
         this.limits = limits;
         this.buffers = buffers;
@@ -54,23 +56,33 @@ final class HttpApi {
         PositionEndpoints positions = new PositionEndpoints(backend);
         GroupEndpoints groups = new GroupEndpoints(backend, ahead);
         StreamEndpoints streams = new StreamEndpoints(backend, ahead);
-        endpoints.add("POST", STREAM + "/events", streams::append)
-                .add("GET", STREAM + "/events", streams::read)
-                .add("GET", STREAM + "/receipt", streams::receipt)
-                .add("GET", TENANT + "/streams", streams::list)
+        endpoints.add("POST", STREAM + "/events", timed(slow, streams::append))
+                .add("GET", STREAM + "/events", timed(slow, streams::read))
+                .add("GET", STREAM + "/receipt", timed(slow, streams::receipt))
+                .add("GET", TENANT + "/streams", timed(slow, streams::list))
                 .add("POST", "/v1/import", new ImportEndpoint(backend))
                 .add("GET", STREAM + "/feed",
                         feeds.of(call -> FeedScope.ofStream(call.tenant(), call.name("stream name", 4))))
                 .add("GET", TENANT + "/feed", feeds.of(call -> FeedScope.ofTenant(call.tenant())))
                 .add("GET", "/v1/feed", feeds.of(_ -> FeedScope.ofAllTenants()))
-                .add("GET", TENANT + "/positions/{name}", positions::load)
-                .add("PUT", TENANT + "/positions/{name}", positions::save)
+                .add("GET", TENANT + "/positions/{name}", timed(slow, positions::load))
+                .add("PUT", TENANT + "/positions/{name}", timed(slow, positions::save))
                 .add("DELETE", TENANT + "/positions/{name}", positions::delete)
                 .add("POST", TENANT + "/positions/{name}/reset", positions::reset)
                 .add("GET", TENANT + "/positions", positions::list)
                 .add("POST", TENANT + "/groups/{name}/next", groups::next)
                 .add("POST", TENANT + "/groups/{name}/leave", groups::leave)
                 .add("GET", "/healthz", call -> CompletableFuture.completedFuture(Response.text("alive\n")));
+    }
+
+    /** For an endpoint that never waits by the caller's wish. */
+    private static Endpoints.Endpoint timed(SlowRequests slow, Endpoints.Endpoint endpoint) {
+        return call -> {
+            long began = slow.now();
+            return endpoint.serve(call).whenComplete((response, error) -> slow.answered(began, call.target().path(),
+                    error == null ? response.status() : Problem.from(error, call.body().length > 0).status(),
+                    call.headers().get("traceparent")));
+        };
     }
 
     /** Adds the HTTP handlers to a new channel, after whatever its pipeline already holds. */

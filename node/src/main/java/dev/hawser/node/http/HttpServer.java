@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTPS port. Until the first caller comes, it is only a listening socket. */
@@ -110,7 +112,7 @@ public final class HttpServer implements AutoCloseable {
     /** A caller can come before the constructor has returned, so this takes the listening socket from the caller's. */
     private synchronized HttpApi api(Channel port) {
         if (api == null) {
-            api = assemble(node);
+            api = assemble(node, own == null ? () -> null : own::expiry);
             Future<?> checks = port.eventLoop().scheduleWithFixedDelay(this::endOutdatedSessions,
                     KEY_CHECK_MILLIS, KEY_CHECK_MILLIS, TimeUnit.MILLISECONDS);
             port.closeFuture().addListener(_ -> checks.cancel(false));
@@ -151,14 +153,15 @@ public final class HttpServer implements AutoCloseable {
         return tls;
     }
 
-    static HttpApi assemble(NodeContext node) {
+    /** {@code ownExpiry} gives the end of the operator's certificate, if the node shows one. */
+    static HttpApi assemble(NodeContext node, Supplier<@Nullable Instant> ownExpiry) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
         BiConsumer<Request, Consumer<Reply>> underLease = forwarding(node, client::send);
         Forwarder forwarder = new Forwarder(node::handle, underLease, forwarding(node, client::sendStrictly));
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads());
-        HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals());
-        Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
+        HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals(), node.slowRequests());
+        Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded, ownExpiry);
         api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
                 .add("GET", "/v1/nodes", new NodesEndpoint(node, backend, underLease))

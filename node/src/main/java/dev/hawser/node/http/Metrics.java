@@ -29,6 +29,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One scrape, read from counters that the node keeps anyway. No label names a tenant, a stream or a shard. */
 final class Metrics {
@@ -43,13 +45,15 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(NodeContext node, NodeReport report, ArchiveReport archive, HttpApi api, long forwarded) {
+    static Response scrape(NodeContext node, NodeReport report, ArchiveReport archive, HttpApi api, long forwarded,
+            @Nullable Instant ownExpiry) {
         Metrics metrics = new Metrics();
         metrics.work(node.engine().counters());
         metrics.latencies(node.latencies());
         metrics.rejections(node, report);
         metrics.replicas(report);
         metrics.health(node, report);
+        metrics.certificates(node.keys().expiry(), ownExpiry);
         metrics.archive(node.archive().describe(archive));
         metrics.pools(node.pools());
         metrics.http(api, forwarded);
@@ -125,8 +129,9 @@ final class Metrics {
         gauge("directory_version", "The version of this node's copy of the directory.",
                 (double) report.directoryVersion());
         gauge("key_epoch", "The epoch of the key that this node signs with.", KeyRank.epoch(report.keyRank()));
-        gauge("certificate_expiry_timestamp_seconds", "When HTTPS clients stop accepting this node's certificate.",
-                (double) node.keys().expiry().getEpochSecond());
+        counter("alarms", "Alarms raised, with their repeats.", node.alarms().raised());
+        gauge("alarms_active", "Alarms of the last five minutes whose cause is not known to be mended.",
+                node.alarms().recent().size());
         gauge("disk_healthy", "0 if the disk is full or has failed.", report.diskTrouble().isEmpty() ? 1 : 0);
         gauge("log_damaged", "1 while some of the log is damaged, and not yet mended.", report.damaged() ? 1 : 0);
         gauge("disk_backlog_bytes", "Bytes written and not yet durable.",
@@ -140,6 +145,13 @@ final class Metrics {
         gauge("heap_max_bytes", "The limit of the process's Java heap.", (double) runtime.maxMemory());
         counter("cpu_seconds", "The process's CPU time.",
                 (double) ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000);
+    }
+
+    private void certificates(Instant issued, @Nullable Instant own) {
+        gauge("certificate_expiry_timestamp_seconds", "When the certificate that the cluster issued to this node ends.",
+                (double) issued.getEpochSecond());
+        gauge("https_certificate_expiry_timestamp_seconds", "When the certificate that HTTPS callers are shown ends.",
+                (double) Objects.requireNonNullElse(own, issued).getEpochSecond());
     }
 
     private void archive(NodeArchive archive) {

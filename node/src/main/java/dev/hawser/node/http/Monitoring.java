@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.node.runtime.NodeContext;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -18,14 +19,14 @@ final class Monitoring {
     private final Recent<NodeReport> report;
     private final Recent<Response> metrics;
 
-    Monitoring(NodeContext node, HttpApi api, LongSupplier forwarded) {
+    Monitoring(NodeContext node, HttpApi api, LongSupplier forwarded, Supplier<@Nullable Instant> ownExpiry) {
         this.node = node;
         report = new Recent<>(() -> node.engine().report().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE,
                         "the node's engine is stuck, or has stopped after a disk failure; see its log"))));
         metrics = new Recent<>(() -> report.get().thenCombineAsync(
                 node.engine().archiveReport().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS),
-                (latest, archive) -> Metrics.scrape(node, latest, archive, api, forwarded.getAsLong()),
+                (latest, archive) -> Metrics.scrape(node, latest, archive, api, forwarded.getAsLong(), ownExpiry.get()),
                 node.threads().offload(true)));
     }
 

@@ -22,7 +22,7 @@ final class OwnCertificate {
     private final Alarms alarms;
     private PemFiles inUse;
     private PemFiles lastRead;
-    private List<X509Certificate> chain;
+    private volatile List<X509Certificate> chain;
     private @Nullable String alarm;
     private volatile SslContext tls;
 
@@ -39,6 +39,10 @@ final class OwnCertificate {
 
     SslContext tls() {
         return tls;
+    }
+
+    Instant expiry() {
+        return chain.getFirst().getNotAfter().toInstant();
     }
 
     /** Reads the files, always on one thread. It compares what they hold, since a renewal may swap a link or keep the time of change. */

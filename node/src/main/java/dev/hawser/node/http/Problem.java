@@ -83,6 +83,10 @@ final class Problem extends RuntimeException {
         return this;
     }
 
+    int status() {
+        return status;
+    }
+
     Response response() {
         byte[] body = JsonWriting.object(256, json -> {
             json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());

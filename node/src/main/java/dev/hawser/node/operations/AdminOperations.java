@@ -189,7 +189,7 @@ public final class AdminOperations {
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
                 report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling(),
-                report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList());
+                report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent());
     }
 
     private Reply consent(Id128 order, int level) {

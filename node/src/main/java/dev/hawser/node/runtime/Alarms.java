@@ -16,6 +16,7 @@ public final class Alarms {
 
     private final int node;
     private long oldClientLoggedAt = System.nanoTime() - REPEAT_NANOS;
+    private long raised;
     private final LinkedHashMap<String, Long> loggedAt = new LinkedHashMap<>();
 
     public Alarms(int node) {
@@ -23,6 +24,7 @@ public final class Alarms {
     }
 
     public synchronized void raise(String message) {
+        raised++;
         Long last = loggedAt.get(message);
         long now = System.nanoTime();
         if (last == null || now - last > REPEAT_NANOS) {
@@ -32,6 +34,10 @@ public final class Alarms {
             }
             log("ALARM " + message);
         }
+    }
+
+    public synchronized long raised() {
+        return raised;
     }
 
     /** Withdraws an alarm whose cause has been mended. */

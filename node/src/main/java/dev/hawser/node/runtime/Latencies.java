@@ -1,10 +1,10 @@
 package dev.hawser.node.runtime;
 
-import dev.hawser.api.Reply;
+import dev.hawser.admin.NodeTraffic;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** How long one kind of work has taken since the node started, as a histogram. Thread-safe. */
@@ -16,9 +16,11 @@ public final class Latencies {
         }
     }
 
+    public static final long LONGEST_MICROS = 5_000_000;
+
     private static final long[] BOUND_MICROS = {100, 250, 500, 1000, 2500, 5000, 10_000, 25_000, 50_000, 100_000,
             250_000,
-            1_000_000, 5_000_000};
+            1_000_000, LONGEST_MICROS};
 
     private final LongAdder[] counts = Stream.generate(LongAdder::new).limit(BOUND_MICROS.length + 1)
             .toArray(LongAdder[]::new);
@@ -33,15 +35,20 @@ public final class Latencies {
         totalNanos.add(nanos);
     }
 
-    /** Times a request from now. */
-    public Consumer<Reply> until(Consumer<Reply> answered) {
-        long began = System.nanoTime();
-        return reply -> {
-            if (!(reply instanceof Reply.Failure)) {
-                record(System.nanoTime() - began);
-            }
-            answered.accept(reply);
-        };
+    /** The work that was done between two results of {@link #counts()}. */
+    static NodeTraffic.Work between(long[] before, long[] after) {
+        long[] atMost = new long[after.length];
+        Arrays.setAll(atMost, bucket -> (bucket == 0 ? 0 : atMost[bucket - 1]) + after[bucket] - before[bucket]);
+        long count = atMost[atMost.length - 1];
+        return count == 0
+                ? new NodeTraffic.Work(0, 0, 0)
+                : new NodeTraffic.Work(count, boundOf(atMost, Math.ceilDiv(count, 2)),
+                        boundOf(atMost, Math.ceilDiv(99 * count, 100)));
+    }
+
+    private static long boundOf(long[] atMost, long rank) {
+        return IntStream.range(0, BOUND_MICROS.length).filter(bucket -> atMost[bucket] >= rank)
+                .mapToLong(bucket -> BOUND_MICROS[bucket]).findFirst().orElse(NodeTraffic.Work.SLOWER);
     }
 
     /** Each bucket's upper bound, in seconds. The last is infinite. */

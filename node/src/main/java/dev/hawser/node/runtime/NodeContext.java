@@ -46,6 +46,10 @@ public interface NodeContext {
 
     Latencies.OfNode latencies();
 
+    TrafficMeter traffic();
+
+    SlowRequests slowRequests();
+
     Alarms alarms();
 
     ArchiveWatch archive();

@@ -10,6 +10,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.node.runtime.SlowRequests;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Resource;
@@ -25,6 +26,7 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +56,7 @@ class ConnectionTest implements Backend {
         default -> 8;
     });
     private final HttpApi api = new HttpApi(this, HttpLimits.DEFAULTS, new ConnectionBuffers(pools, refusals::add),
-            refusals::add);
+            refusals::add, new SlowRequests(Duration.ofHours(1), System::nanoTime, _ -> {}));
     private long now = TimeUnit.DAYS.toNanos(1);
 
     @Override

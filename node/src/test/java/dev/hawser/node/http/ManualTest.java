@@ -76,7 +76,8 @@ class ManualTest {
         Set<String> described = new TreeSet<>();
         openApi.get("paths").properties().forEach(path -> path.getValue().fieldNames()
                 .forEachRemaining(method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey())));
-        assertEquals(new TreeSet<>(HttpServer.assemble(cluster.nodes.node(1)).endpoints().operations()), described);
+        assertEquals(new TreeSet<>(HttpServer.assemble(cluster.nodes.node(1), () -> null).endpoints().operations()),
+                described);
 
         cluster.tenant("x", 1);
         cluster.nodes.admin().append("x", "x", List.of(Event.json("x", "", "1")));
@@ -108,7 +109,7 @@ class ManualTest {
     }
 
     @Test
-    void alertsAndTheManualNameOnlyMetricsThatExist() throws IOException {
+    void alertsTheDashboardAndTheManualNameOnlyMetricsThatExist() throws IOException {
         // A counter with labels appears with its first value.
         cluster.nodes.node(2).engine().counters().rejections().count(1, Rejection.BAD_SIGNATURE);
         Await.until("the rejection is counted", () -> cluster.get(2, "", "/metrics").body()
@@ -116,12 +117,21 @@ class ManualTest {
         String scrape = cluster.get(2, "", "/metrics").body();
         Set<String> served = new TreeSet<>(find("# TYPE (\\w+)", scrape));
         served.addAll(find("\n(\\w+)", scrape));
-        String rules = Files.readString(Path.of("../dist/src/main/prometheus/alerts.yml"));
+        String rules = Files.readString(Path.of("../dist/src/main/prometheus/alerts.yml"))
+                + HttpCluster.JSON.readTree(Path.of("../dist/src/main/grafana/hawser.json").toFile())
+                        .findValuesAsText("expr");
         find("(hawser_\\w+)", rules).forEach(name -> assertTrue(served.contains(name), name));
         find("(?:reason|code|le)=~?\"([^\"]+)\"", rules).stream().flatMap(values -> Stream.of(values.split("\\|")))
                 .forEach(value -> assertTrue(scrape.contains('"' + value + '"'), value));
         find("`(hawser_\\w+)", Files.readString(DOCS.resolve("operating/monitoring.md")))
                 .forEach(name -> assertTrue(served.contains(name), name));
+    }
+
+    @Test
+    void anAlarmFromOffTheLoopReachesTheMetrics() {
+        cluster.nodes.node(3).alarms().raise("renew a file");
+        Await.until("it is counted", () -> cluster.get(3, "", "/metrics").body()
+                .matches("(?s).*\nhawser_alarms_total [1-9].*\nhawser_alarms_active [1-9].*"));
     }
 
     /** Sends a request, and checks it and its reply against the OpenAPI file. */

@@ -369,6 +369,9 @@ public final class Boot implements Platform {
 
     @Override
     public void alarm(String message) {
+        if (alarms.contains(message)) {
+            return;
+        }
         world.trace(() -> this + " raises an alarm: " + message);
         alarms.add(message);
         raised.add(message);

@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a page. Tags and class names come from the code; all text and attribute values are escaped here. */
 final class Html {
+    /** A number that is already text. */
+    record Figure(String text) {
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private final StringBuilder page = new StringBuilder();
 
     /** {@code attributes} are names and values in turn. */
@@ -75,7 +83,11 @@ final class Html {
             return this;
         }
         List<String> styles = IntStream.range(0, heads.size())
-                .mapToObj(i -> rows.stream().anyMatch(row -> row.get(i) instanceof Number) ? "number" : "").toList();
+                .mapToObj(
+                        i -> rows.stream().anyMatch(row -> row.get(i) instanceof Number || row.get(i) instanceof Figure)
+                                ? "number"
+                                : "")
+                .toList();
         open("table").open("tr");
         for (int i = 0; i < heads.size(); i++) {
             element("th", heads.get(i), "class", styles.get(i));

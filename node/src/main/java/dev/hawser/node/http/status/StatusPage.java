@@ -47,6 +47,7 @@ public final class StatusPage {
         findings();
         zones();
         html.open("div", "class", "columns");
+        new TrafficPanels(html, status.reports().values()).writeAll();
         new Panels(html, status, nodes).writeAll();
         return html.close("div").close("body").close("html").toString();
     }

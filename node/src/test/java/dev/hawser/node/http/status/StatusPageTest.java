@@ -28,6 +28,8 @@ class StatusPageTest {
         assertEquals(600, overview.splitWithDelimiters("#node-", -1).length / 2);
         assertTrue(overview.splitWithDelimiters("<tr", -1).length / 2 < 80);
         for (String wanted : List.of("Needs attention", "578 of 600 nodes up", "300 shards moving", "nodes 421-600",
+                ">0.25 ms<",
+                ">77</td><td class=\"number\">400</td><td class=\"number\">250 ms<",
                 "node 8</td><td class=\"\">bad_signature")) {
             assertTrue(overview.contains(wanted), wanted);
         }

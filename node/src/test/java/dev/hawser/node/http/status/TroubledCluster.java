@@ -3,6 +3,7 @@ package dev.hawser.node.http.status;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.NodeTraffic;
 import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.api.KeyRank;
@@ -79,6 +80,9 @@ final class TroubledCluster {
                 topology.shardPeers(node).stream().filter(TroubledCluster::isDown).toList(), reasons,
                 reasons.isEmpty() ? Map.of() : Map.of(node / 80 + 1, reasons),
                 node == 5 ? List.of("`" + MARKUP + "` " + "x".repeat(400)) : List.of(), replicas,
-                new NodeVersion("dev", 1, 1), false, null, 0, null, false, List.of());
+                new NodeVersion("dev", 1, 1), false, null, 0, null, false, List.of(),
+                new NodeTraffic(30_000, new NodeTraffic.Work(12_000, 5000, node == 77 ? 250_000 : 25_000),
+                        new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
+                        node == 77 ? 45 : 0));
     }
 }
