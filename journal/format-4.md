@@ -140,6 +140,12 @@ version, in pages of one tenant each, which are hashed and may be compressed one
 A tenant with about 256 KiB or more in a volume gets an object of its own, which a deletion simply deletes. Smaller tenants share one, and their neighbours' pages are copied as they are.
 The threshold is a guess to be priced: with 40,000 tenants on 4,096 shards a volume becomes about 11 objects, but on 32 shards one for each tenant would be 1,250.
 
+## A row for each tenant
+
+Three things need to know where a tenant's entries are without reading its neighbours': a feed that skips stretches, a tenant's usage, and the lag of an idle
+position. So index files and each base get a table with a row for each tenant: its first and last index, its events and bytes, the bytes removed, and its least and greatest
+`occurred_at`. Usage is then a sum over the base and the index files after it. A base from before level 4 has no such table, so its first successor must read the old index tables once.
+
 ## Numbers
 
 | Of | Level 4 uses | For |
