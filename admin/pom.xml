@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-client</artifactId>
+      <artifactId>hawser-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

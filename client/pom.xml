@@ -5,11 +5,12 @@
     <artifactId>hawser-parent</artifactId>
     <version>0.2.0-SNAPSHOT</version>
   </parent>
-  <artifactId>hawser-client</artifactId>
-  <description>The Java client.</description>
+  <artifactId>hawser-client-core</artifactId>
+  <description>The Java client. Other modules use its plain jar, and applications get hawser-client, which is made below.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <shade.client.skip>false</shade.client.skip>
   </properties>
 
   <dependencies>
@@ -66,6 +67,81 @@
             <jdk.net.hosts.file>${project.basedir}/src/test/hosts</jdk.net.hosts.file>
           </systemPropertyVariables>
         </configuration>
+      </plugin>
+      <!-- One jar with its libraries renamed, so that an application's own versions cannot replace them: journal/client-jar.md. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>shade</goal></goals>
+            <configuration>
+              <skip>${shade.client.skip}</skip>
+              <shadedArtifactAttached>true</shadedArtifactAttached>
+              <shadedClassifierName>all</shadedClassifierName>
+              <artifactSet>
+                <excludes><exclude>org.jspecify:*</exclude></excludes>
+              </artifactSet>
+              <filters combine.children="append">
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/native-image/**</exclude>
+                    <exclude>META-INF/services/**</exclude>
+                    <exclude>META-INF/versions/**</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <relocations>
+                <relocation>
+                  <pattern>io.netty</pattern>
+                  <shadedPattern>dev.hawser.shaded.io.netty</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.bouncycastle</pattern>
+                  <shadedPattern>dev.hawser.shaded.org.bouncycastle</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.fasterxml</pattern>
+                  <shadedPattern>dev.hawser.shaded.com.fasterxml</shadedPattern>
+                </relocation>
+                <!-- A renamed Netty looks for native libraries with the same prefix. -->
+                <relocation>
+                  <pattern>META-INF/native/libnetty</pattern>
+                  <shadedPattern>META-INF/native/libdev_hawser_shaded_netty</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>META-INF/native/netty</pattern>
+                  <shadedPattern>META-INF/native/dev_hawser_shaded_netty</shadedPattern>
+                </relocation>
+              </relocations>
+              <transformers combine.children="append">
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <manifestEntries>
+                    <Automatic-Module-Name>dev.hawser.client</Automatic-Module-Name>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-install-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>hawser-client</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration>
+              <file>${project.build.directory}/${project.build.finalName}-all.jar</file>
+              <groupId>${project.groupId}</groupId>
+              <artifactId>hawser-client</artifactId>
+              <version>${project.version}</version>
+              <packaging>jar</packaging>
+              <generatePom>true</generatePom>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-client</artifactId>
+      <artifactId>hawser-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -16,11 +16,14 @@ import java.util.random.RandomGenerator;
 
 /** A real thread, with real clocks and sockets. */
 final class NettyIo implements Io {
-    private final EventLoopGroup group = Sockets.loops("hawser-client", 1);
-    private final EventLoop loop = group.next();
+    private final EventLoopGroup group;
+    private final EventLoop loop;
     private final Supplier<SslContext> tls;
 
     NettyIo(Supplier<SslContext> tls) {
+        NettyVersion.require(NettyIo.class.getClassLoader());
+        group = Sockets.loops("hawser-client", 1);
+        loop = group.next();
         this.tls = tls;
     }
 
