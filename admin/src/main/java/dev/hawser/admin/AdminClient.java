@@ -58,6 +58,9 @@ public final class AdminClient {
     public static final String READMIT = "readmit";
     public static final String CONSENT = "level-consent";
     public static final String ARCHIVE_FLUSH = "archive-flush";
+    public static final String ARCHIVED_RECOVERIES = "archived-recoveries";
+    public static final String ARCHIVE_RECOVERIES = "archive-recoveries";
+    public static final int RECOVERIES_PER_CALL = 512;
     public static final String PEER_HINTS = "peer-hints";
     public static final String NEXT_KEYS = "next-keys";
     public static final String KEY_IN_USE = "key-in-use";

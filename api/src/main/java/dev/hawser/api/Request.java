@@ -175,7 +175,8 @@ public sealed interface Request {
                 "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
-                "directory-mark", "roll-call", "genesis", "announce", "vouch", "peer-hints", "bundle-memory",
+                "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
+                "vouch", "peer-hints", "bundle-memory",
                 "directory-position", "directory-fall-back");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */

@@ -3,18 +3,23 @@ package dev.hawser.archive.catalog;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The objects by which a restore finds everything else: one era's genesis, directory and certificates. They prove
+ * The objects by which a restore finds everything else: one era's genesis, directory, certificates and recoveries. They prove
  * themselves, so their names only say where to look first. Every call may wait, and throw {@link StoreException}.
  *
  * @param era its first term, or 0 for a cluster that was never restored
@@ -31,6 +36,8 @@ public record Catalog(ObjectStore store, long era) {
     private static final HexFormat HEX = HexFormat.of();
     private static final String NUMBER = "[0-3][0-9a-f]{15}";
     private static final int DIGITS = 16;
+    private static final String OF_DIRECTORY = "directory";
+    private static final Pattern RECOVERY = Pattern.compile("(" + OF_DIRECTORY + "|[0-9]{1,9})/([0-9a-f]{16})-[^/]*");
 
     /** Each era that has written here, oldest first. */
     public static List<Catalog> all(ObjectStore store) {
@@ -44,6 +51,13 @@ public record Catalog(ObjectStore store, long era) {
 
     public String name() {
         return HEX.toHexDigits(era);
+    }
+
+    /** A restore finds everything by listing, so a store that cannot list this era, such as an empty mount point, is of no use. */
+    public void requireListed() {
+        if (!all(store).contains(this)) {
+            throw StoreException.wrong("listing", "it lacks the genesis, so nothing could be restored");
+        }
     }
 
     public void putGenesis(byte[] genesis, RandomGenerator random) {
@@ -135,6 +149,41 @@ public record Catalog(ObjectStore store, long era) {
 
     private String certificateFolder(int shard) {
         return "eras/" + name() + "/certificates/" + shard + "/";
+    }
+
+    public void put(RecoveryRecord recovery, RandomGenerator random) {
+        settle(recoveryFolder(recovery.shard()) + RecoveryRecord.name(recovery.id()),
+                recovery.write(new WireWriter()).toBytes(), random);
+    }
+
+    /** Those of every shard. */
+    public List<RecoveryItem> recoveries() {
+        return recoveriesIn(recoveryFolder());
+    }
+
+    public List<RecoveryItem> recoveries(int shard) {
+        return recoveriesIn(recoveryFolder(shard));
+    }
+
+    private List<RecoveryItem> recoveriesIn(String folder) {
+        List<RecoveryItem> found = new ArrayList<>();
+        for (ObjectStore.Item item : store.listAll(folder, "")) {
+            Matcher name = RECOVERY.matcher(item.name().substring(recoveryFolder().length()));
+            if (name.matches()) {
+                found.add(new RecoveryItem(item,
+                        name.group(1).equals(OF_DIRECTORY) ? Shards.DIRECTORY : Integer.parseInt(name.group(1)),
+                        name.group(2)));
+            }
+        }
+        return found;
+    }
+
+    private String recoveryFolder() {
+        return "eras/" + name() + "/recoveries/";
+    }
+
+    private String recoveryFolder(int shard) {
+        return recoveryFolder() + (shard == Shards.DIRECTORY ? OF_DIRECTORY : String.valueOf(shard)) + "/";
     }
 
     /**

@@ -20,7 +20,7 @@ public final class Publisher {
         public boolean step() {
             boolean over = again.publishSome(genesis, ends, Publisher.this::delta, loop.platform.random());
             if (over) {
-                requireListed(again.catalog());
+                again.catalog().requireListed();
             }
             return over;
         }
@@ -67,7 +67,7 @@ public final class Publisher {
         }
         long version = packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random());
         if (!listed) {
-            requireListed(catalog);
+            catalog.requireListed();
             listed = true;
         }
         progress = new Progress(catalog.store(), version);
@@ -90,13 +90,6 @@ public final class Publisher {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node has yet to hear where the archive is");
         }
         return new Catalog(store, loop.directory.eras().term());
-    }
-
-    /** A restore finds everything by listing, so nothing may be trimmed into a store that cannot list. */
-    private static void requireListed(Catalog catalog) {
-        if (!Catalog.all(catalog.store()).contains(catalog)) {
-            throw StoreException.wrong("listing", "it lacks the genesis, so nothing could be restored");
-        }
     }
 
     private byte[] delta(long end) {

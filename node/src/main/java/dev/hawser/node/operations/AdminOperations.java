@@ -88,6 +88,7 @@ public final class AdminOperations {
     public static void register(NodeContext node, Operations operations) {
         AdminOperations admin = new AdminOperations(node);
         RollCalls.register(node, operations);
+        RecoveryArchiveOperations.register(node.engine(), operations);
         operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,
                 PROVISIONER);

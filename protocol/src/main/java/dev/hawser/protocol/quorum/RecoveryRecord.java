@@ -37,8 +37,13 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
      *
      * @param id random
      * @param from the last entry that it kept of the history before
+     * @param exact false if the log may have parted from that history earlier, as one that was put back and then served has
      */
-    public record Fork(Id128 id, LogPosition from) {}
+    public record Fork(Id128 id, LogPosition from, boolean exact) {
+        public Fork(Id128 id, LogPosition from) {
+            this(id, from, true);
+        }
+    }
 
     /** The next history after this one, unsigned. {@code known} are all that the shard's nodes and its archive have shown. */
     public RecoveryRecord fork(int ofShard, Fork fork, Collection<RecoveryRecord> known, List<Integer> nodes) {
@@ -113,13 +118,13 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
     }
 
     private WireWriter writeStatement(WireWriter out) {
-        return Shards.write(shard, out).list(forks, (fork, to) -> fork.from.write(fork.id.write(to)))
+        return Shards.write(shard, out).list(forks, (fork, to) -> fork.from.write(fork.id.write(to)).bool(fork.exact))
                 .list(abandoned, Id128::write).numbers(founders).number(authority);
     }
 
     public static RecoveryRecord read(WireReader in) {
         RecoveryRecord record = new RecoveryRecord(Shards.read(in),
-                in.list(MAX_HISTORIES, from -> new Fork(Id128.read(from), LogPosition.read(from))),
+                in.list(MAX_HISTORIES, from -> new Fork(Id128.read(from), LogPosition.read(from), from.bool())),
                 in.list(MAX_HISTORIES, Id128::read), in.numbers(2 * Shards.MAX_MEMBERS), in.smallNumber(),
                 in.raw(SigningKey.SIGNATURE_BYTES));
         WireReader.require(!record.id().equals(Id128.ZERO), "a recovery has a name");

@@ -1,0 +1,84 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.NodeArchive;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** The archive's recovery records, by way of the nodes with the best copy of the directory. Without an archive there are none. */
+final class RecoveryArchive {
+    /** A node gives up a call to the store after 30 s, and then says why. */
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    /** One node may have lost its mount or its credentials together with its disk. */
+    private static final int MOST_NODES_TRIED = 3;
+
+    private final HawserClient client;
+    /** The first is asked first. */
+    private final List<Integer> nodes = new ArrayList<>();
+
+    RecoveryArchive(Admin admin, ClusterStatus status) {
+        client = admin.client().withTimeout(PATIENCE);
+        List<NodeStatus> aware = status.reports().values().stream()
+                .filter(report -> report.archive() != null && report.archive().location() != null)
+                .sorted(Comparator.comparingLong(NodeStatus::directoryVersion).reversed()).toList();
+        aware.stream().filter(report -> haveOneArchive(report, aware.getFirst())).limit(MOST_NODES_TRIED)
+                .forEach(report -> nodes.add(report.node()));
+    }
+
+    private static boolean haveOneArchive(NodeStatus one, NodeStatus other) {
+        NodeArchive first = Objects.requireNonNull(one.archive());
+        NodeArchive second = Objects.requireNonNull(other.archive());
+        return Objects.equals(first.location(), second.location()) && first.era() == second.era();
+    }
+
+    /** By shard, for those that have any. Their signatures are unchecked. Throws {@link CliException} if the store fails. */
+    Map<Integer, List<RecoveryRecord>> known(List<Integer> shards) {
+        return inBatches(AdminClient.ARCHIVED_RECOVERIES, shards, Shards::write).stream()
+                .flatMap(reply -> WireReader.leading(reply, in -> in.list(Integer.MAX_VALUE, RecoveryRecord::read))
+                        .stream())
+                .collect(Collectors.groupingBy(RecoveryRecord::shard));
+    }
+
+    /** Returns once the store has given each back. Throws {@link CliException} if it fails. */
+    void put(List<RecoveryRecord> records) {
+        inBatches(AdminClient.ARCHIVE_RECOVERIES, records, RecoveryRecord::write);
+    }
+
+    private <T> List<byte[]> inBatches(String operation, List<T> items, BiConsumer<T, WireWriter> write) {
+        return nodes.isEmpty()
+                ? List.of()
+                : items.stream().gather(Gatherers.windowFixed(AdminClient.RECOVERIES_PER_CALL))
+                        .map(batch -> call(operation, new WireWriter().list(batch, write).toBytes())).toList();
+    }
+
+    private byte[] call(String operation, byte[] body) {
+        for (int tried = 1;; tried++) {
+            try {
+                return client.call(nodes.getFirst(), operation, body);
+            } catch (HawserException failure) {
+                if (tried == nodes.size()) {
+                    throw CliException.failed(
+                            "node " + nodes.getFirst() + " cannot use the archive: " + failure.failure().message());
+                }
+                Collections.rotate(nodes, -1);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.hawser.node.operations;
+
+import dev.hawser.admin.AdminClient;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.RecoveryItem;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.history.ArchiveHealth;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+
+/** Reads and writes the archive's recovery records for the command, whose machine may have no way to the store. */
+final class RecoveryArchiveOperations {
+    private static final int CALLS_AT_ONCE = 32;
+
+    private final Engine engine;
+
+    private RecoveryArchiveOperations(Engine engine) {
+        this.engine = engine;
+    }
+
+    static void register(Engine engine, Operations operations) {
+        RecoveryArchiveOperations archive = new RecoveryArchiveOperations(engine);
+        operations.registerForAuthority(AdminClient.ARCHIVED_RECOVERIES,
+                (_, call) -> archive.withCatalog(catalog -> read(catalog, items(call, Shards::read))));
+        operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
+                (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
+    }
+
+    private static <T> List<T> items(Request.Call call, Function<WireReader, T> read) {
+        return WireReader.whole(call.body(), in -> in.list(AdminClient.RECOVERIES_PER_CALL, read));
+    }
+
+    private Reply withCatalog(Function<Catalog, byte[]> work) {
+        try {
+            Catalog catalog = new Catalog(engine.histories().objects(Shards.DIRECTORY).store(),
+                    engine.directory().eras().term());
+            catalog.requireListed();
+            return new Reply.Result(work.apply(catalog));
+        } catch (StoreException failure) {
+            return Reply.Failure.ofTheArchive(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private static byte[] read(Catalog catalog, List<Integer> shards) {
+        return new WireWriter().list(catalog.recoveries().stream().filter(item -> shards.contains(item.shard()))
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, item -> unlessDamaged(item, catalog.store())))
+                .flatMap(Optional::stream).distinct().toList(), RecoveryRecord::write).toBytes();
+    }
+
+    /** Damage to an old record must not stand in the way of a recovery. A restore reports it. */
+    private static Optional<RecoveryRecord> unlessDamaged(RecoveryItem item, ObjectStore store) {
+        try {
+            return Optional.of(item.read(store));
+        } catch (StoreException failure) {
+            if (ArchiveHealth.isOutage(failure)) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static byte[] put(Catalog catalog, List<RecoveryRecord> records) {
+        RandomGenerator random = new SecureRandom();
+        records.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, record -> {
+            catalog.put(record, random);
+            return record;
+        })).forEach(_ -> {});
+        return new byte[0];
+    }
+}
