@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -76,7 +75,7 @@ final class EventStream implements Response.Chunks {
     }
 
     static boolean isAskedFor(HttpHeaders request) {
-        return request.get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(TYPE);
+        return Accept.of(request).prefers(TYPE, "application/json");
     }
 
     /**

@@ -330,7 +330,7 @@ class ConnectionTest implements Backend {
     void onlyAFeedIsRefusedWithAStreamThatEnds(String line, int status) {
         IntStream.range(0, 6).forEach(_ -> exchange(open(), get("/healthz")));
         String out = exchange(open(), line + " HTTP/1.1\r\nAuthorization: Bearer good\r\n"
-                + "Accept: application/json, text/event-stream\r\nCache-Control: no-cache\r\n\r\n");
+                + "Accept: text/event-stream\r\nCache-Control: no-cache\r\n\r\n");
         assertTrue(out.startsWith("HTTP/1.1 " + status) && out.contains("overloaded"), out);
     }
 

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class EventStreamTest {
@@ -20,6 +21,28 @@ class EventStreamTest {
     void anEventSourceIsStoppedOnlyByARefusalThatWillNotPass(ErrorCode code) {
         assertEquals(code.isPassing() ? 200 : code.httpStatus(),
                 EventStream.refuse(EVENT_SOURCE, Problem.of(code, "why")).status());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text/event-stream                                             | true
+            Text/Event-Stream; charset=utf-8                              | true
+            text/event-stream, */*                                        | true
+            text/event-stream, application/problem+json                   | true
+            application/json;q=0.9, text/event-stream                     | true
+            */*, application/json; q=0                                    | true
+            application/json, text/event-stream, application/problem+json | false
+            text/event-stream, application/json                           | false
+            application/json, text/event-stream;q=0.1                     | false
+            application/*, text/event-stream;q=.2                         | false
+            text/event-stream;q=0                                         | false
+            text/event-streaming                                          | false
+            text/html;a="b,text/event-stream,c"                           | false
+            */*                                                           | false
+            ''                                                            | false
+            """)
+    void onlyACallerThatPrefersAStreamGetsOne(String accept, boolean stream) {
+        assertEquals(stream, EventStream.isAskedFor(new DefaultHttpHeaders().set("Accept", accept)));
     }
 
     @Test
