@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Request;
 import dev.hawser.client.text.ByteOrderMark;
 import dev.hawser.client.text.JsonText;
 import dev.hawser.client.text.NotText;
@@ -131,12 +130,18 @@ final class BodyReader {
         return parser.hasToken(JsonToken.VALUE_NUMBER_INT) ? parser.getText() : string(what);
     }
 
-    /** An expected version, where null means any. */
+    /** An expected version. */
     long version(String what) throws IOException {
+        String advice = "; leave it out to accept any version";
+        refuseNull(what, advice);
+        return number(what, advice);
+    }
+
+    /** For a field that guards a write. Null is what becomes of a value that went missing, or of JavaScript's NaN. */
+    void refuseNull(String what, String advice) {
         if (isNull()) {
-            return Request.Append.ANY_VERSION;
+            throw refuse(what + " is null" + advice);
         }
-        return number(what, "; leave it out to accept any version");
     }
 
     long count(String what) throws IOException {

@@ -21,7 +21,10 @@ final class EventFields {
     /** Takes the value of one of {@link #NAMES}. */
     void read(String field, BodyReader body) throws IOException {
         switch (field) {
-            case "id" -> id = body.isNull() ? null : body.string(field);
+            case "id" -> {
+                body.refuseNull(field, "; give the event an id, or leave it out if a retry may write the event twice");
+                id = body.string(field);
+            }
             case "type" -> type = body.isNull() ? "" : body.string(field);
             case "data" -> json = body.rawValue();
             case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);

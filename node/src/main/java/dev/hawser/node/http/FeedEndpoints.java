@@ -103,6 +103,10 @@ final class FeedEndpoints {
             Function<@Nullable String, CompletableFuture<T>> read) {
         boolean acceptsLoss = call.target().choice("accept_loss", "false", "true");
         if (startsAtEnd(call.target()) && cursor == null) {
+            if ("".equals(call.target().query().get("cursor"))) {
+                throw Problem.badRequest("the cursor is empty, and start=end would skip every event since it was lost;"
+                        + " to start at the end, leave cursor out");
+            }
             return feeds.endAsync(scope).thenCompose(read);
         }
         return cursor != null && acceptsLoss

@@ -9,12 +9,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. Only a type may repeat. */
 record Target(List<String> path, Map<String, String> query, List<String> types) {
     /** Keeps every number inside what the wire format carries. */
     static final int MAX_DIGITS = 18;
+
+    /** Empty, these mean "from the start" or "none", as in a script's first turn round a loop. */
+    private static final Set<String> MAY_BE_EMPTY = Set.of("cursor", "after", "prefix", "ignore");
 
     static Target parse(String uri) {
         String local = uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", "");
@@ -31,17 +35,20 @@ record Target(List<String> path, Map<String, String> query, List<String> types) 
         return new Target(path, mark < 0 ? Map.of() : parseQuery(local.substring(mark + 1), types), types);
     }
 
-    /** Refuses other parameters, because a misspelt cursor or token would silently change the answer. */
+    /** Refuses other parameters and empty ones, because a misspelt or lost token would silently change the answer. */
     void allow(String... names) {
         for (String name : query.keySet()) {
             if (!Arrays.asList(names).contains(name)) {
                 throw Problem.badRequest("unknown query parameter " + Problem.quote(name) + "; this request takes "
                         + (names.length == 0 ? "none" : String.join(", ", names)));
             }
+            if (name.equals("type") ? types.contains("") : text(name) == null && !MAY_BE_EMPTY.contains(name)) {
+                throw Problem.badRequest("the query parameter " + name + " is empty; give it a value, or leave it out");
+            }
         }
     }
 
-    /** An empty value counts as absent, as it is in a script's first turn round a loop. */
+    /** Null if the parameter is absent, or empty where {@link #allow} lets it be. */
     @Nullable
     String text(String name) {
         String value = query.get(name);
@@ -81,7 +88,7 @@ record Target(List<String> path, Map<String, String> query, List<String> types) 
             String[] parts = pair.split("=", 2);
             String name = decode(parts[0]);
             String value = parts.length == 2 ? decode(parts[1]) : "";
-            if (name.equals("type") && !value.isEmpty()) {
+            if (name.equals("type")) {
                 types.add(value);
             }
             if (!pair.isEmpty() && query.put(name, value) != null && !name.equals("type")) {

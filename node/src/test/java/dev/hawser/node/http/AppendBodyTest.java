@@ -69,7 +69,7 @@ class AppendBodyTest {
     @Test
     void optionalFieldsHaveDefaults() {
         AppendBody body = parse("""
-                {"expected_version": null, "events": [{"data": 1}, {"id": null, "data_base64": "AP8\\r\\n="}]}""");
+                {"events": [{"data": 1}, {"type": null, "data_base64": "AP8\\r\\n="}]}""");
         assertEquals(Request.Append.ANY_VERSION, body.expectedVersion());
         assertNotEquals(body.events().get(0).id(), body.events().get(1).id());
         assertArrayEquals(new byte[]{0, -1}, body.events().get(1).data());
@@ -87,6 +87,8 @@ class AppendBodyTest {
             {"events":[],"events":[]}                            | column 14: the body has the field 'events' twice
             {"expectedVersion":1}                                | unknown field 'expectedVersion'
             {"expected_version":"1"}                             | must be a whole number, not a string
+            {"expected_version":null}                            | expected_version is null; leave it out
+            {"events":[{"id":null,"data":1}]}                    | id is null
             {"expected_version":1.0}                             | must be a whole number, not a decimal
             {"expected_version":-1}                              | must be 0 or more
             {"expected_version":99999999999999999999}            | at most 18 digits

@@ -289,7 +289,7 @@ class ResumeTest {
         String path = "/v1/tenants/back/streams/s/events?direction=backward";
         Answer past = cluster.get(1, key, path + "&from=0");
         assertTrue(past.body().startsWith("{\"events\":[],\"next\":null,\"head\":2,"), past.body());
-        assertEquals(List.of("2", "1"), cluster.get(1, key, path + "&from=").json().findValuesAsText("version"));
+        assertEquals(List.of("2", "1"), cluster.get(1, key, path).json().findValuesAsText("version"));
         assertEquals(List.of("1", "2"), cluster.get(1, key, "/v1/tenants/back/streams/s/events?from=0").json()
                 .findValuesAsText("version"));
     }
