@@ -32,8 +32,60 @@ The timer only chooses when to try a write, so a wrong clock costs repeats. Thre
 - **Dead workers pile up.** So spare workers never write themselves in, and a takeover drops members that hold nothing.
 - **A shard could be handed to another dead worker,** and wait a second patience. So after a takeover, shards go only to
   workers that have written since, and each live one writes once.
-- **Two slow workers could take over from each other for ever,** neither saving. Doubling a fenced worker's patience would make
-  a pause slow the next takeover. So batches are sized by how long the last one took, and a fenced worker begins with one event.
+- **Two slow workers could take over from each other for ever,** neither saving. Batches are sized by how long the last one took, and a
+  fenced worker begins with one event. That was not enough where one event outlasts the patience: see [below](#an-event-that-outlasts-the-patience).
+
+## An event that outlasts the patience
+
+Each worker that got such an event was replaced before it could save, and then replaced the other. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Double a fenced worker's patience | A pause would slow the next takeover. |
+| Double it when the one replaced had never saved | Quick events of other shards are saved in between, and a crashing handler would push the wait to an hour. |
+| The replaced worker waits longer before it takes over | After a long pause it would not replace a worker that is really dead. |
+| **Ask for twice the lost batch's time, until the group has saved past its oldest event** | After a pause the others are past it already, so nothing changes. Otherwise the oldest event is passed, or the patience stays. |
+
+With two workers, an event of 15 s and a patience of 4, it is handled at most three times (`WorkerTest.anEventThatTakesLongerThanThePatienceIsGotPast`).
+A ticket has no room for this state once the group has 255 members, and a node of `dd38d47e` drops it.
+
+## Was my batch saved?
+
+After a lost reply, five methods worked that out by searching the feed for events between two cursors. Five bugs in `bugs/` were wrong verdicts of
+that search or of its fixes, and a sixth showed in Java: `save()` returned false for a batch that it had just saved, because events of other types had been passed
+in vain before it. A worker that rolled back lost the batch.
+
+Now a save names the last batch that its worker has saved, and the verdict is read from the worker's newest save (`OwnSaves`). The difficulty was where to put
+the number. Workers and nodes of `dd38d47e` take a roster with another field for no roster, and refuse a ticket with one.
+
+| Option | Verdict |
+|---|---|
+| New fields, once the cluster's level allows | A Java worker of the last release can outlive the upgrade, and would found the group anew at each save of a new one. Below that level the search would have to stay. |
+| The number as part of the member's id | An earlier node would not find a resent ticket's worker, and would call a saved batch fenced. |
+| A hash of the ticket as the batch's name | A late try of an older ticket cannot tell whether the name that it finds is newer than its own. |
+| **The number in the save's event id, counted in versions of the position** | Earlier workers ignore ids, and keep each member's `wroteAt`, which leads to its save. Tickets already had that version. |
+
+The id does not depend on what the save's body holds, so a save of only the writer's own places can keep it.
+
+Three rules make the number enough.
+
+- **A batch does not grow once a save has named it.** After an unanswered write, a worker writes again before it reads on.
+- **A verdict of "fenced" is made true first.** The worker's id has left the roster, by its own write if need be, so no other try can save the batch.
+- **A write in the worker's name without its batch fences it,** since that write may have handed the batch's shards on. The search fenced only if it had. This costs a repeat after some late tries.
+
+An earlier node's save names no batch. For that alone, the cursor is compared in the shards that the worker held throughout, with no search. This never calls a saved batch
+fenced. It can call a batch saved that comes again, if a late try at an earlier node handed on shards that the worker had only just been given, or wrote twice.
+
+A verdict no longer needs any shard but the position's, so the refusals that [two](bugs/verdict-on-a-ticket-changes.md) [fixes](bugs/fenced-for-a-shard-taken-over.md) had added are gone.
+Two random tests keep a batch only if it is not fenced, through lost replies, late writes, late tries and a shard that is down, and require each event exactly once.
+
+## Small faults of stopping and starting
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A worker that `shutdownNow` stopped never left. | `close` read the position with a wait that the interrupt ended. | It sets the interrupt aside until it has left. |
+| Short runs all read the same shard. | The saved cursor never took the worker's turn among the shards. | It does, also for a batch that is handled in part. |
+| A followed position with a filter never moved. | Only a printed event moved it. | A follower's batch says that it passed other types. Saving every new cursor would never rest, since a save moves it. |
 
 ## HTTP
 

@@ -6,3 +6,4 @@
 - **Fix.** After a write in its name that it has not heard of, a worker has something unsaved only if it is past an event. If it cannot look, it refuses.
 - **Test.** `TicketTest.aSavedBatchIsNotFencedForAShardThatWasTakenOver`.
 - **Cost.** Such a ticket gets 503 until the shard answers.
+- **Since then.** [A save names its batch](../groups.md#was-my-batch-saved), which replaced the search for events.

@@ -12,3 +12,4 @@
 - **Cost.** About one read of the position for each doubling of the saves since, when a worker comes back to find itself replaced. Those
   reads may need the archive. A ticket from a worker's very first request to an earlier release cannot be looked up, and is fenced as
   before.
+- **Since then.** [A save names its batch](../groups.md#was-my-batch-saved), which replaced the search for events.

@@ -7,3 +7,4 @@
 - **Not chosen.** The shards in the ticket: nodes of `b6150dae` would refuse it during the upgrade.
 - **Test.** `TicketTest.aBatchIsFencedOnlyIfALateTryHasHandedItsShardsOn`.
 - **Cost.** One more read of the position after a lost reply.
+- **Since then.** [A save names its batch](../groups.md#was-my-batch-saved), which replaced the search for events.

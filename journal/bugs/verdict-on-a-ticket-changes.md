@@ -7,3 +7,4 @@
 - **Fix.** A look that fails refuses the call, which writes nothing. A ticket that is out of the roster looks at the others' shards too.
 - **Test.** `TicketTest.aTicketWhoseShardWasHandedOnGetsOneVerdictHoweverOftenItIsSent`.
 - **Cost.** After a lost reply, a ticket can be refused until another worker's shard answers again.
+- **Since then.** [A save names its batch](../groups.md#was-my-batch-saved), which replaced the search for events.

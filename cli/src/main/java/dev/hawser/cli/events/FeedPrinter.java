@@ -120,6 +120,9 @@ final class FeedPrinter {
                 // A cursor over every shard is larger than most events, so there only a batch's last line has one.
                 deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
                         i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
+                if (position != null && end == events.size() && batch.isProgress()) {
+                    position.delivered(batch.cursor());
+                }
                 left -= end - first;
                 note(trouble(follower));
             }

@@ -2,6 +2,7 @@ package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
 import dev.hawser.api.StoredEvent;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -28,9 +29,19 @@ public final class FeedBatch {
         return end().text();
     }
 
-    /** Whether the reader has moved past any of its tenants' events, be they of other types. */
-    boolean isProgress() {
+    /**
+     * Whether the reader has moved past any of its tenants' events, be they of other types, so that {@link #cursor()} is worth
+     * saving. A cursor also moves past saved positions, so a reader that saved each new one would never rest.
+     */
+    public boolean isProgress() {
         return !events.isEmpty() || slices.stream().anyMatch(Slice::filtered);
+    }
+
+    /** Where the oldest of its events is. It must have one. */
+    Pace.Mark oldest() {
+        Slice oldest = slices.stream().filter(slice -> !slice.events().isEmpty())
+                .min(Comparator.comparingLong(slice -> slice.events().get(0).timeMillis())).orElseThrow();
+        return new Pace.Mark(oldest.end().slot(), oldest.events().get(0).index());
     }
 
     Cursor end() {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ public final class Follower implements AutoCloseable {
     private volatile boolean crowded;
     /** Slots whose fetch holds no room in the window, since it waits or is overdue. At most another window of them. */
     private final Set<Integer> late = new HashSet<>();
+    /** Slots in which events of other types have been passed since the last batch. */
+    private final Set<Integer> filtered = new HashSet<>();
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
     private Reply.@Nullable Failure refusal;
     private volatile boolean closed;
@@ -120,6 +123,7 @@ public final class Follower implements AutoCloseable {
             deliveredCurrentAt = currentAt();
             closed = true;
             held.clear();
+            filtered.clear();
             arrived.clear();
             waiting = arrival;
         }
@@ -143,10 +147,13 @@ public final class Follower implements AutoCloseable {
         if (held.isEmpty() && !closed) {
             requireOpenClient();
         }
-        FeedBatch batch = new FeedBatch(delivered.copy(), List.copyOf(held),
+        List<Slice> slices = Stream.concat(held.stream(), filtered.stream().map(fetched::place).map(Slice::passedTo))
+                .toList();
+        FeedBatch batch = new FeedBatch(delivered.copy(), slices,
                 !closed && progress.stream().anyMatch(Progress::mayHaveMore));
-        held.forEach(slice -> delivered.moveTo(slice.end()));
+        slices.forEach(slice -> delivered.moveTo(slice.end()));
         held.clear();
+        filtered.clear();
         fetchDue();
         return batch;
     }
@@ -253,6 +260,9 @@ public final class Follower implements AutoCloseable {
             held.add(slice);
         } else if (held.isEmpty()) {
             delivered.moveTo(slice.end());
+        }
+        if (slice.filtered()) {
+            filtered.add(slot);
         }
         progress.get(slot).answered(slice, wasFetch);
         if (slice.more()) {

@@ -1,8 +1,6 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
-import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,7 @@ final class Lookout {
     private static final long NOT_YET = Long.MAX_VALUE;
 
     /** @param since when that save was first seen, or else when an event was first seen waiting */
-    private record Watch(long id, long wroteAt, long since, boolean eventWaits) {}
+    record Watch(long id, long wroteAt, long since, boolean eventWaits) {}
 
     private final FeedShards shards;
     private final Executor executor;
@@ -51,12 +49,6 @@ final class Lookout {
     /** Ids are never used twice, so this shows that the roster is of the group that was being watched. */
     boolean knowsAnyOf(Roster roster) {
         return watches.keySet().stream().anyMatch(roster::has);
-    }
-
-    /** A version of the position in whose roster this member was seen, or 0. */
-    long seenAt(long id) {
-        Watch watch = watches.get(id);
-        return watch == null ? 0 : watch.wroteAt;
     }
 
     /** Begins anew to watch each member that has saved. */
@@ -138,14 +130,16 @@ final class Lookout {
         });
     }
 
-    void write(WireWriter out) {
-        out.i64(lookedAt).list(List.copyOf(watches.values()),
-                (watch, to) -> to.i64(watch.id).number(watch.wroteAt).i64(watch.since).bool(watch.eventWaits));
+    long lookedAt() {
+        return lookedAt;
     }
 
-    void read(WireReader in) {
-        lookedAt = in.i64();
-        in.list(Roster.MOST_MEMBERS, each -> new Watch(each.i64(), each.number(), each.i64(), each.bool()))
-                .forEach(watch -> watches.put(watch.id, watch));
+    List<Watch> watches() {
+        return List.copyOf(watches.values());
+    }
+
+    void resume(long lastLook, List<Watch> known) {
+        lookedAt = lastLook;
+        known.forEach(watch -> watches.put(watch.id, watch));
     }
 }

@@ -6,7 +6,6 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.client.Events;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.StreamList;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Positions {
     public static final int NAME_BYTES = Limits.NAME_BYTES - Limits.POSITION_PREFIX.length();
-    /** Ids rise by length first, so this puts a save above the random UUIDs that earlier releases saved. */
-    private static final String ID_PREFIX = "s-";
 
     /**
      * What a name holds.
@@ -56,7 +53,7 @@ public final class Positions {
     public record Page(List<Status> positions, @Nullable String next) {}
 
     /** What a name holds, with its group's workers. */
-    record Held(Saved saved, Roster roster) {}
+    record Held(Saved saved, Roster roster, SaveId id) {}
 
     record Name(String tenant, String name) {}
 
@@ -119,11 +116,11 @@ public final class Positions {
         return sender.send(new Request.Read(key, tenant, stream(name), version, 1, true, null)).thenApply(reply -> {
             List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
             if (newest.isEmpty()) {
-                return new Held(new Saved(null, 0), Roster.NONE);
+                return new Held(new Saved(null, 0), Roster.NONE, SaveId.UNNAMED);
             }
             Event event = newest.get(0).event();
             return new Held(new Saved(event.data().length == 0 ? null : event.text(), newest.get(0).version()),
-                    Roster.decode(event.metadata()));
+                    Roster.decode(event.metadata()), SaveId.parse(event.id()));
         });
     }
 
@@ -212,7 +209,7 @@ public final class Positions {
             Held old = Feeds.await(read(name));
             String text = change.apply(old);
             try {
-                return text == null ? null : settle(write(name, text, Roster.NONE, old.saved.version));
+                return text == null ? null : settle(write(name, text, Roster.NONE, SaveId.UNNAMED, old.saved.version));
             } catch (VersionConflictException someoneWasFirst) {
                 // Each conflict is another's progress.
             }
@@ -244,7 +241,7 @@ public final class Positions {
 
     public CompletableFuture<Saved> saveAsync(String name, String cursor, long expectedVersion) {
         requireCursor(cursor);
-        return write(name, cursor, Roster.NONE, expectedVersion);
+        return write(name, cursor, Roster.NONE, SaveId.UNNAMED, expectedVersion);
     }
 
     private static void requireCursor(String cursor) {
@@ -255,7 +252,7 @@ public final class Positions {
     }
 
     /** An empty cursor deletes. */
-    CompletableFuture<Saved> write(String name, String cursor, Roster roster, long expectedVersion) {
+    CompletableFuture<Saved> write(String name, String cursor, Roster roster, SaveId id, long expectedVersion) {
         // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
@@ -264,7 +261,7 @@ public final class Positions {
         boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
                 && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);
-        Event event = new Event(last != null && isRetry ? last.eventId : ID_PREFIX + Events.newId(),
+        Event event = new Event(last != null && isRetry ? last.eventId : id.newEventId(),
                 Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {

@@ -80,6 +80,10 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
         return members.stream().filter(member -> member.id == id).mapToLong(Member::wroteAt).findAny().orElse(0);
     }
 
+    boolean hasPatience(long id, int millis) {
+        return members.stream().anyMatch(member -> member.id == id && member.patienceMillis == millis);
+    }
+
     boolean hasWrittenSinceEviction(long id) {
         return members.stream().anyMatch(member -> member.id == id && member.wroteAt >= lastEviction);
     }

@@ -47,6 +47,11 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place e
         return new Slice(events, places, end, page.more(), filtered, all.isEmpty());
     }
 
+    /** A stretch that had only events of other types. */
+    static Slice passedTo(Cursor.Place end) {
+        return new Slice(List.of(), List.of(), end, false, true, false);
+    }
+
     /** At most {@code count} events, which must be one or more. */
     Slice first(int count) {
         return count >= events.size()

@@ -4,15 +4,13 @@ import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.VersionConflictException;
 import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +31,6 @@ public final class Worker implements AutoCloseable {
     private static final int SAVE_MILLIS = 1000;
     private static final int SHORTEST_PAUSE_MILLIS = 5;
     private static final int LONGEST_PAUSE_MILLIS = 200;
-    private static final int FIRST_BATCH = 16;
-    /** A batch is sized to take this part of the patience, so that a slow handler is not taken for a dead one. */
-    private static final int PATIENCE_PARTS = 5;
     /** An idle worker must find an event, and save it, before the others take it for dead. */
     private static final int ROUNDS_IN_PATIENCE = 4;
     /** How long past its wait a call goes on for a shard that may be only slow. */
@@ -53,6 +48,8 @@ public final class Worker implements AutoCloseable {
     private final Scheduler scheduler;
     private final Lookout lookout;
     private final Outages outages;
+    private final OwnSaves saves;
+    private final Pace pace;
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
 
@@ -64,17 +61,18 @@ public final class Worker implements AutoCloseable {
     private Roster roster = Roster.NONE;
     /** Between the saved position and this, every event is handled. */
     private Cursor done;
-    private boolean unsaved;
+    /** It has passed events of other types, which is worth a save but needs no verdict. */
+    private boolean passedOthers;
     private @Nullable FeedBatch inHand;
     private long handedAt;
-    private int batchSize = FIRST_BATCH;
     /** Lasts from one call to the next, or a caller who waits briefly would keep an idle worker busy. */
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
     private long metAt;
     private long savedAt;
+    /** The last batch is not saved, and never will be. */
     private boolean fenced;
-    /** It is fenced under an id that is still in the roster, with which an earlier try could yet save the batch. */
-    private boolean owesNewId;
+    /** A write may yet land. The worker writes again before it reads on, so that no batch grows after a save has named it. */
+    private boolean inDoubt;
     private Reply.@Nullable Failure trouble;
     private boolean closed;
 
@@ -91,6 +89,8 @@ public final class Worker implements AutoCloseable {
         positions = feeds.positions(group.tenant());
         lookout = new Lookout(shards, scheduler, clock, roundMillis());
         outages = new Outages(shards);
+        saves = new OwnSaves(positions, group.name(), held -> parse(held.saved().cursor()));
+        pace = new Pace(group);
         done = parse(null);
     }
 
@@ -114,6 +114,8 @@ public final class Worker implements AutoCloseable {
             if (batch != null && !batch.events().isEmpty()) {
                 pauseMillis = SHORTEST_PAUSE_MILLIS;
                 inHand = batch;
+                fenced = false;
+                pace.handedOut(batch);
                 handedAt = clock.getAsLong();
                 return batch;
             }
@@ -137,23 +139,28 @@ public final class Worker implements AutoCloseable {
     /** Takes the last batch as handled up to and including {@code events().get(position)}, for the next save. */
     public synchronized void handled(int position) {
         if (inHand != null) {
-            done.catchUp(inHand.after(position), slot -> true);
-            unsaved = true;
+            advance(done, inHand.after(position));
+            saves.handled();
         }
     }
 
     /**
-     * Takes the last batch as handled, and saves now. Returns false, and saves nothing, if this worker has lost its
-     * shards since it last saved, or one that it has read no longer answers: those events come again, to it or to
+     * Takes the last batch as handled, and saves now. Returns false if that batch is not saved and never will be, because
+     * this worker has lost its shards or one that it has read no longer answers: its events come again, to this worker or to
      * others. It rejoins by itself.
+     *
+     * @throws HawserException if it cannot tell yet; call it again for the verdict
      */
     public synchronized boolean save() {
         scheduler.requireMayBlock();
+        if (closed && inDoubt) {
+            leave();
+        }
         finishBatch();
         if (!closed) {
             meet(Purpose.SAVE);
         }
-        boolean kept = !fenced && !closed;
+        boolean kept = !fenced && !saves.hasUnsavedBatch();
         fenced = false;
         return kept;
     }
@@ -170,7 +177,7 @@ public final class Worker implements AutoCloseable {
 
     /**
      * Saves what is handled and leaves, so that others take over at once. The last batch is not taken as handled, since
-     * a failed handler also ends here: call {@link #save} first.
+     * a failed handler also ends here: call {@link #save} first. An interrupt does not keep it from leaving.
      */
     @Override
     public synchronized void close() {
@@ -179,7 +186,24 @@ public final class Worker implements AutoCloseable {
             closed = true;
             notifyAll();
             lookout.forget();
+            leave();
+        }
+    }
+
+    /** An interrupt is how executors stop a worker, and each wait here has the client's deadline. */
+    private void leave() {
+        boolean interrupted = Thread.interrupted();
+        try {
             meet(Purpose.LEAVE);
+        } catch (HawserException failure) {
+            if (!Thread.currentThread().isInterrupted()) {
+                throw failure;
+            }
+            leave();
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 
@@ -191,57 +215,46 @@ public final class Worker implements AutoCloseable {
         handedAt += clock.getAsLong() - looking;
         Cursor after = done.copy();
         if (inHand != null) {
-            advance(after, inHand);
+            advance(after, inHand.end());
         }
-        WireWriter out = new WireWriter().i64(joined ? id : Roster.NOBODY).number(founded).string(after.text())
-                .bool(unsaved || inHand != null).number(batchSize)
-                .number(inHand == null ? 0 : inHand.events().size()).i64(handedAt);
-        lookout.write(out);
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+        return new Ticket(joined ? id : Roster.NOBODY, saves.wroteAt(), founded, after.text(),
+                hasMoved() || inHand != null, pace.batchSize(), inHand == null ? 0 : inHand.events().size(), handedAt,
+                pace.delay(), lookout.lookedAt(), lookout.watches()).text();
     }
 
-    synchronized Worker resume(String ticket) {
+    synchronized Worker resume(String text) {
+        Ticket ticket;
         try {
-            return WireReader.whole(Base64.getUrlDecoder().decode(ticket), in -> {
-                long member = in.i64();
-                joined = member != Roster.NOBODY;
-                id = joined ? member : id;
-                founded = in.number();
-                done = parse(in.string());
-                unsaved = in.bool();
-                batchSize = Math.max(1, in.smallNumber());
-                resize(in.smallNumber(), in.i64());
-                lookout.read(in);
-                return this;
-            });
+            ticket = Ticket.parse(text, shards.width());
         } catch (MalformedException | IllegalArgumentException e) {
             throw refusal(ErrorCode.BAD_TOKEN, "this is not a worker's ticket; pass the last one, or none to join");
         }
+        joined = ticket.member() != Roster.NOBODY;
+        id = joined ? ticket.member() : id;
+        founded = ticket.founded();
+        done = parse(ticket.cursor());
+        saves.startAt(ticket.wroteAt());
+        if (ticket.unsaved() && joined) {
+            saves.handled();
+        }
+        pace.resume(ticket.batchSize(), ticket.delay());
+        pace.handled(ticket.events(), clock.getAsLong() - ticket.handedAt());
+        lookout.resume(ticket.lookedAt(), ticket.watches());
+        return this;
     }
 
     private void finishBatch() {
         if (inHand != null) {
-            advance(done, inHand);
-            unsaved = true;
-            resize(inHand.events().size(), handedAt);
+            advance(done, inHand.end());
+            saves.handled();
+            pace.handled(inHand.events().size(), clock.getAsLong() - handedAt);
             inHand = null;
         }
     }
 
-    private static void advance(Cursor cursor, FeedBatch batch) {
-        Cursor end = batch.end();
-        cursor.catchUp(end, slot -> true);
-        cursor.turnTo(end.turn(), end.pagesInTurn());
-    }
-
-    private void resize(int events, long since) {
-        if (events > 0) {
-            long aim = group.patience().toMillis() / PATIENCE_PARTS;
-            long took = Math.max(1, clock.getAsLong() - since);
-            // A handler may take as long for one event as for many, which only a larger batch can show.
-            long least = took <= 2 * aim ? events + 1L : 1;
-            batchSize = (int) Math.min(group.limit(), Math.max(least, events * aim / took));
-        }
+    private static void advance(Cursor cursor, Cursor to) {
+        cursor.catchUp(to, slot -> true);
+        cursor.turnTo(to.turn(), to.pagesInTurn());
     }
 
     /** Null if there was nothing to read from. */
@@ -274,14 +287,16 @@ public final class Worker implements AutoCloseable {
         if (slots.length == 0) {
             return null;
         }
-        FeedBatch batch = outages.await(new Pager(shards, done.copy(), Math.min(batchSize, group.limit()), scheduler,
-                slot -> Arrays.binarySearch(slots, slot) >= 0), done, slots);
+        FeedBatch batch = outages
+                .await(new Pager(shards, done.copy(), Math.min(pace.batchSize(), group.limit()), scheduler,
+                        slot -> Arrays.binarySearch(slots, slot) >= 0), done, slots);
         if (batch == null) {
             return fetch();
         }
         if (batch.events().isEmpty()) {
-            advance(done, batch);
-            unsaved |= batch.isProgress();
+            advance(done, batch.end());
+            passedOthers |= batch.isProgress();
+            pace.idle();
         }
         return batch;
     }
@@ -290,9 +305,15 @@ public final class Worker implements AutoCloseable {
     private void meet(Purpose purpose) {
         // Once, or others' saves could always come between the check and the write.
         Boolean sound = null;
+        // Until a meeting has ended well, the worker reads nothing.
+        metAt = 0;
         while (true) {
             Positions.Held held = Feeds.await(positions.read(group.name()));
             if (purpose == Purpose.LEAVE && !held.roster().has(id)) {
+                if (inDoubt) {
+                    saves.catchUp(id, held, done);
+                    inDoubt = false;
+                }
                 return;
             }
             // One that leaves reads no more, and need not name its types.
@@ -310,7 +331,11 @@ public final class Worker implements AutoCloseable {
                     write(saved, sound, next, version);
                 }
                 metAt = clock.getAsLong();
+                inDoubt = false;
                 return;
+            } catch (OutcomeUnknownException unanswered) {
+                inDoubt = true;
+                throw unanswered;
             } catch (VersionConflictException someoneWasFirst) {
                 // Decide again, on what they wrote.
             }
@@ -326,29 +351,37 @@ public final class Worker implements AutoCloseable {
             Feeds.await(Opening.check(shards, saved, scheduler));
         }
         // A shard that may be only slow is waited for if going back would repeat events.
-        return ahead(saved, this::owns).noneMatch(unsaved ? outages::isDown : outages::isOut)
+        return ahead(saved, this::owns).noneMatch(saves.hasUnsavedBatch() ? outages::isDown : outages::isOut)
                 && Opening.confirms(shards, ahead(saved, this::owns).mapToObj(done::place).toList());
     }
 
-    /** If its places are in doubt, the worker goes back to the saved ones. It still writes, under a new id, to fence its earlier tries. */
+    /**
+     * A worker that is overtaken, or whose places are in doubt, goes back to the saved ones. If that loses a batch it takes
+     * a new id, so that no other try can save the batch afterwards.
+     */
     private void write(Cursor saved, boolean sound, Roster planned, long version) {
-        if (!sound && unsaved && closed) {
+        if (!sound && saves.hasUnsavedBatch() && closed) {
             throw refusal(ErrorCode.UNAVAILABLE, "a shard that this worker has read does not answer, so it has"
                     + " neither saved nor left");
         }
-        saved.catchUp(done, slot -> sound && owns(slot));
-        long nextId = owesNewId || (!sound && unsaved) ? newId() : id;
+        boolean moves = sound && (closed || !saves.isOvertaken(id, roster));
+        saved.catchUp(done, slot -> moves && owns(slot));
+        // Or workers that each read a little and leave would all begin with the same shard.
+        saved.turnTo(done.turn(), done.pagesInTurn());
+        long nextId = !moves && saves.hasUnsavedBatch() ? newId() : id;
         Roster next = planned.renamed(id, nextId);
-        Positions.settle(positions.write(group.name(), saved.text(), next, version));
+        SaveId name = saves.nextSave(id, moves);
+        Positions.Held written = new Positions.Held(
+                Positions.settle(positions.write(group.name(), saved.text(), next, name, version)), next, name);
         id = nextId;
-        owesNewId = false;
-        if (!sound) {
+        if (!moves) {
             goBackTo(saved);
         }
-        unsaved = false;
+        saves.wrote(written);
+        passedOthers = false;
         savedAt = clock.getAsLong();
         founded = next.founded();
-        adopt(new Positions.Held(new Positions.Saved(saved.text(), version + 1), next));
+        adopt(written);
     }
 
     /** Returns the saved cursor. */
@@ -359,77 +392,41 @@ public final class Worker implements AutoCloseable {
         }
         Cursor saved = parse(text == null && group.fromEnd() ? feeds.end(group.scope()) : text);
         Roster now = held.roster();
-        if (joined && !now.has(id)) {
-            unsaved = unsaved && !wasSaved(held.saved().version());
-            id = newId();
-            batchSize = unsaved ? 1 : batchSize;
+        saves.catchUp(id, held, done);
+        if (now.founded() != founded) {
+            pace.forget();
         }
         // What a spare worker has searched counts only in the group that it was watching.
         boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
-        if (!goesOn || (unsaved && hasHandedOnUnsaved(now, saved))) {
-            owesNewId |= unsaved && now.has(id);
+        if (!goesOn) {
             goBackTo(saved);
         }
-        if (unsaved && hasUnheardWrite(now)) {
-            // It may have saved the batch, and taken a shard in which this worker is ahead only by others' entries.
-            unsaved = isPastAnEvent(held, slot -> now.owns(id, slot));
+        if (joined && !now.has(id)) {
+            if (saves.hasUnsavedBatch()) {
+                pace.replaced();
+            }
+            id = newId();
+            saves.startAt(0);
         }
         roster = now;
         founded = now.founded() == 0 ? founded : now.founded();
         joined = now.has(id);
         done.catchUp(saved, slot -> true);
-        unsaved = unsaved && ahead(saved, this::owns).findAny().isPresent();
+        passedOthers = passedOthers && ahead(saved, this::owns).findAny().isPresent();
+        pace.review(saved);
         lookout.note(now);
         return saved;
     }
 
-    /** Whether a try whose outcome this worker never heard has handed on a shard of which it has since handled events. */
-    private boolean hasHandedOnUnsaved(Roster now, Cursor saved) {
-        if (!roster.equals(Roster.NONE)) {
-            return ahead(saved, slot -> owns(slot) && !now.owns(id, slot)).findAny().isPresent();
-        }
-        // A ticket does not say which shards were its own. In others' it is past no event.
-        return hasUnheardWrite(now)
-                && isPastAnEventOfOthers(Feeds.await(positions.read(group.name(), now.wroteAt(id))));
-    }
-
-    private boolean hasUnheardWrite(Roster stored) {
-        return stored.wroteAt(id) > lookout.seenAt(id);
-    }
-
-    /** It throws if it cannot tell, since a guess could save half of a batch that a resent ticket is then told is fenced. */
-    private boolean isPastAnEventOfOthers(Positions.Held held) {
-        return isPastAnEvent(held, slot -> !held.roster().owns(id, slot));
-    }
-
-    private boolean isPastAnEvent(Positions.Held held, IntPredicate slots) {
-        return Feeds.await(new Survey(shards, parse(held.saved().cursor()), scheduler).findsEventBefore(done, slots));
-    }
-
     private void goBackTo(Cursor saved) {
-        fenced |= unsaved;
-        unsaved = false;
+        fenced |= saves.hasUnsavedBatch();
+        passedOthers = false;
         done = saved.copy();
         lookout.forget();
     }
 
-    /**
-     * For a worker that is out of the roster: whether a save whose reply it never got had all that it has handled. The
-     * position as it is now cannot tell, since others may have handled those events again.
-     */
-    private boolean wasSaved(long version) {
-        Positions.Held last = positions.lastWith(group.name(), id, lookout.seenAt(id), version);
-        try {
-            if (last == null || isPastAnEvent(last, slot -> last.roster().owns(id, slot))) {
-                return false;
-            }
-        } catch (HawserException behindAndUnreadable) {
-            if (last != null && behindAndUnreadable.code().isPassing() && hasUnheardWrite(last.roster())) {
-                throw behindAndUnreadable;
-            }
-            return false;
-        }
-        return !roster.equals(Roster.NONE) || !isPastAnEventOfOthers(last);
+    private boolean hasMoved() {
+        return saves.hasUnsavedBatch() || passedOthers;
     }
 
     /** Those of some slots in which this worker is past the saved cursor. */
@@ -448,11 +445,11 @@ public final class Worker implements AutoCloseable {
         if (!next.has(id) && !next.hasRoom()) {
             return null;
         }
-        next = next.with(new Roster.Member(id, version, (int) group.patience().toMillis())).shed(id);
-        boolean saves = unsaved && (purpose == Purpose.SAVE || hasPassed(SAVE_MILLIS, savedAt));
-        return saves || owesNewId || !roster.hasWrittenSinceEviction(id) || !next.owners().equals(roster.owners())
-                ? next
-                : null;
+        next = next.with(new Roster.Member(id, version, pace.patienceMillis())).shed(id);
+        boolean isDue = hasMoved() && (purpose == Purpose.SAVE || hasPassed(SAVE_MILLIS, savedAt));
+        boolean isCurrent = roster.hasWrittenSinceEviction(id) && roster.hasPatience(id, pace.patienceMillis())
+                && next.owners().equals(roster.owners());
+        return isDue || inDoubt || saves.isOvertaken(id, roster) || !isCurrent ? next : null;
     }
 
     /** Asking every shard of a wide feed is dear, so it is done at most this often while nothing happens. */

@@ -5,11 +5,13 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.Events;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 abstract class GroupFixture {
     static final Group GROUP = Group.of("acme", "mailer");
+    static final Group PAID = GROUP.withScope(GROUP.scope().withTypes("Paid"));
     static final int WIDTH = 6;
 
     final FakeShards shards = new FakeShards(WIDTH);
@@ -30,6 +33,8 @@ abstract class GroupFixture {
     final List<StoredEvent> handled = new ArrayList<>();
     long now = 1_000_000;
     boolean losesSaves;
+    /** Saves are stored with the ids that an earlier release gave them. */
+    boolean namesNoBatch;
     volatile int delayMillis;
 
     Worker join() {
@@ -44,6 +49,24 @@ abstract class GroupFixture {
         for (int tick = 0; tick < 4 * seconds; tick++) {
             now += 250;
             workers.forEach(worker -> handled.addAll(worker.next(Duration.ZERO).events()));
+        }
+    }
+
+    List<StoredEvent> unsaved(Group group) {
+        return feeds.page(group.scope(), feeds.positions("acme").load("mailer").cursor(), 1000).events();
+    }
+
+    /** Moves the clock. While faulty it also appends, downs a shard, and makes saves go unanswered or land late. */
+    void disturb(SplittableRandom random, boolean faulty) {
+        now += faulty && random.nextInt(40) == 0 ? 6000 : random.nextInt(700);
+        losesSaves = faulty && random.nextInt(6) == 0;
+        shards.deadShard = faulty && random.nextInt(8) == 0 ? shards.range.shards().get(random.nextInt(WIDTH)) : -1;
+        if (!late.isEmpty() && random.nextBoolean()) {
+            write(late.remove(late.size() - 1));
+        }
+        if (faulty && random.nextInt(3) == 0) {
+            shards.append("acme", "s" + random.nextInt(30), 1, "Viewed");
+            appended.addAll(shards.append("acme", "s" + random.nextInt(30), random.nextInt(1, 3), "Paid"));
         }
     }
 
@@ -72,7 +95,10 @@ abstract class GroupFixture {
         if (append.expectedVersion() != saves.size()) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "another version", 0, saves.size());
         }
-        saves.add(append.events().get(0));
+        Event save = append.events().get(0);
+        saves.add(namesNoBatch
+                ? new Event("s-" + Events.newId(), save.type(), save.data(), false, save.metadata())
+                : save);
         shards.append("acme", append.stream(), 1);
         return new Reply.Appended(saves.size(), "", 1);
     }

@@ -10,9 +10,11 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +40,7 @@ class TicketTest extends GroupFixture {
     void aRosterThatAnEarlierReleaseWroteIsJoined() {
         Roster old = new Roster(1, "\nPaid".hashCode(), 0, List.of(), Collections.nCopies(WIDTH, Roster.NOBODY))
                 .with(new Roster.Member(1, 1, 4000));
-        feeds.positions("acme").write("mailer", feeds.beginning(GROUP.scope()), old, 0).join();
+        feeds.positions("acme").write("mailer", feeds.beginning(GROUP.scope()), old, SaveId.UNNAMED, 0).join();
         step(TYPED, null);
         assertEquals(2, saves.size());
         assertEquals(ErrorCode.BAD_REQUEST, refusal(GROUP, null));
@@ -169,12 +171,11 @@ class TicketTest extends GroupFixture {
         step(GROUP, joined);
 
         shards.deadShard = handed;
-        int written = saves.size();
-        assertEquals(ErrorCode.UNAVAILABLE, refusal(GROUP, holding));
-        assertEquals(written, saves.size());
+        assertTrue(step(GROUP, holding).fenced);
         shards.deadShard = -1;
         assertTrue(step(GROUP, holding).fenced);
         assertTrue(step(GROUP, holding).fenced);
+        assertEquals(holding.events, unsaved(GROUP));
     }
 
     /** The try that saved it also took over a shard, in which the ticket is ahead by entries that are no events of its feed. */
@@ -201,13 +202,78 @@ class TicketTest extends GroupFixture {
         if (evicted) {
             Positions.Held held = feeds.positions("acme").read("mailer").join();
             feeds.positions("acme").write("mailer", held.saved().cursor(),
-                    held.roster().without(Set.copyOf(held.roster().owners())), held.saved().version()).join();
+                    held.roster().without(Set.copyOf(held.roster().owners())), SaveId.UNNAMED, held.saved().version())
+                    .join();
         }
 
         shards.deadShard = taken;
-        assertEquals(ErrorCode.UNAVAILABLE, refusal(paid, holding));
+        assertFalse(step(paid, holding).fenced);
         shards.deadShard = -1;
         assertFalse(step(paid, holding).fenced);
+    }
+
+    @Test
+    void aBatchThatWasSavedByLeavingIsNotFenced() {
+        appendEverywhere();
+        Step holding = step(GROUP, null);
+        feeds.worker(GROUP, () -> now).resume(holding.ticket).close();
+        step(GROUP, null);
+        assertFalse(step(GROUP, holding).fenced);
+    }
+
+    /** The late try writes too, since it hands shards to a newcomer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavedBatchStaysSavedAfterALateTryOfAnOlderTicket(boolean byEarlierRelease) {
+        Step joined = step(GROUP, null);
+        appendEverywhere();
+        Step holding = step(GROUP, joined);
+        namesNoBatch = byEarlierRelease;
+        step(GROUP, holding);
+        namesNoBatch = false;
+        step(GROUP, null);
+        assertEquals(WIDTH / 2, step(GROUP, joined).shards.size());
+        assertFalse(step(GROUP, holding).fenced);
+    }
+
+    @Test
+    void anEarlierReleasesLateTryDoesNotPassForTheSave() {
+        Step joined = step(GROUP, null);
+        appendEverywhere();
+        Step holding = step(GROUP, joined);
+        step(GROUP, null);
+        namesNoBatch = true;
+        step(GROUP, joined);
+        namesNoBatch = false;
+        assertTrue(step(GROUP, holding).fenced);
+    }
+
+    /** Callers keep a batch only if it is not fenced, so a wrong verdict either way shows in what is kept. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void callersThatRollBackKeepEveryEventOnceThroughLostRepliesAndLateTries(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Step[] callers = new Step[3];
+        List<Step> sent = new ArrayList<>();
+        for (int turn = 0; turn < 2520 || !unsaved(PAID).isEmpty(); turn++) {
+            boolean faulty = turn < 2500;
+            disturb(random, faulty);
+            int caller = faulty ? random.nextInt(callers.length) : turn % callers.length;
+            Step last = callers[caller];
+            sent.add(last);
+            boolean lateTry = faulty && random.nextInt(6) == 0;
+            try {
+                Step next = step(PAID, lateTry ? sent.get(Math.max(0, turn - random.nextInt(12))) : last);
+                if (!lateTry && (!faulty || random.nextInt(5) > 0)) {
+                    handled.addAll(last == null || next.fenced ? List.of() : last.events);
+                    callers[caller] = next;
+                }
+            } catch (HawserException noVerdict) {
+                assertEquals(ErrorCode.OUTCOME_UNKNOWN, noVerdict.code());
+            }
+        }
+        assertEquals(appended, Set.copyOf(handled));
+        assertEquals(appended.size(), handled.size());
     }
 
     @Test

@@ -14,7 +14,9 @@ import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerTest extends GroupFixture {
@@ -145,6 +148,142 @@ class WorkerTest extends GroupFixture {
             }
         }
         assertEquals(0, feeds.lag(GROUP.scope(), feeds.positions("acme").load("mailer").cursor()).events());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void anEventThatTakesLongerThanThePatienceIsGotPast(boolean byTicket, boolean oneShard) {
+        Group group = oneShard ? GROUP.withScope(FeedScope.ofStream("acme", "s")) : GROUP;
+        Worker[] workers = {feeds.worker(group, () -> now).start(), feeds.worker(group, () -> now).start()};
+        run(2, List.of(workers));
+        StoredEvent slow = shards.append("acme", "s", 1).get(0);
+        String[] tickets = {workers[0].ticket(), workers[1].ticket()};
+        long[] busyUntil = new long[2];
+        int tries = 0;
+        for (int tick = 0; tick < 480; tick++, now += 250) {
+            shards.append("acme", "quick" + tick % 20, 1);
+            for (int i = 0; i < 2; i++) {
+                if (now >= busyUntil[i]) {
+                    Worker worker = byTicket ? feeds.worker(group, () -> now).resume(tickets[i]) : workers[i];
+                    if (worker.next(Duration.ZERO).events().contains(slow)) {
+                        busyUntil[i] = now + 15_000;
+                        tries++;
+                    }
+                    tickets[i] = worker.ticket();
+                }
+            }
+        }
+        assertFalse(unsaved(group).contains(slow));
+        assertTrue(tries <= 3, tries + " tries");
+        assertEquals(Set.of(4000), patiences());
+    }
+
+    @Test
+    void aPauseDoesNotSlowTheNextTakeover() {
+        Worker paused = join();
+        appendEverywhere();
+        assertFalse(paused.next(Duration.ZERO).events().isEmpty());
+        run(20, List.of(join()));
+        assertFalse(paused.save());
+        assertEquals(Set.of(4000), patiences());
+    }
+
+    private Set<Integer> patiences() {
+        return Set.copyOf(feeds.positions("acme").read("mailer").join().roster().members().stream()
+                .map(Roster.Member::patienceMillis).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Viewed", "Paid"})
+    void aBatchIsNotCalledFencedForWhatWasLostBeforeIt(String type) {
+        Worker worker = feeds.worker(PAID, () -> now).start();
+        int down = worker.shards().get(0);
+        shards.append("acme", shards.streamOn(down), 1, type);
+        List<StoredEvent> lost = worker.next(Duration.ZERO).events();
+        shards.deadShard = down;
+        now += 2000;
+        assertEquals(shards.append("acme", shards.streamOn(worker.shards().get(1)), 1, "Paid"),
+                worker.next(Duration.ZERO).events());
+        assertTrue(worker.save());
+        shards.deadShard = -1;
+        assertEquals(lost, unsaved(PAID));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void workersThatRollBackKeepEveryEventOnce(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Worker> workers = IntStream.range(0, 3).mapToObj(i -> feeds.worker(PAID, () -> now).start()).toList();
+        Map<Worker, List<StoredEvent>> inHand = new HashMap<>();
+        for (int turn = 0; turn < 3020 || !unsaved(PAID).isEmpty(); turn++) {
+            disturb(random, turn < 3000);
+            Worker worker = workers.get(turn < 3000 ? random.nextInt(3) : turn % 3);
+            try {
+                if (inHand.getOrDefault(worker, List.of()).isEmpty()) {
+                    inHand.put(worker, worker.next(Duration.ZERO).events());
+                } else {
+                    handled.addAll(worker.save() ? inHand.get(worker) : List.of());
+                    inHand.remove(worker);
+                }
+            } catch (HawserException noVerdict) {
+                assertEquals(ErrorCode.OUTCOME_UNKNOWN, noVerdict.code());
+            }
+        }
+        assertEquals(appended, Set.copyOf(handled));
+        assertEquals(appended.size(), handled.size());
+    }
+
+    @Test
+    void aSaveThatLandsLateDoesNotPassForThatOfALaterBatch() {
+        Worker worker = join();
+        shards.append("acme", "s", 1);
+        worker.next(Duration.ZERO);
+        losesSaves = true;
+        assertThrows(HawserException.class, worker::save);
+        losesSaves = false;
+        assertEquals(shards.append("acme", "s", 1), worker.next(Duration.ZERO).events());
+        write(late.get(0));
+        assertTrue(worker.save());
+        assertEquals(List.of(), unsaved(GROUP));
+    }
+
+    /** As when a shutdown hook closes a worker that is still asking for its verdict. */
+    @Test
+    void aBatchThatClosingSavedIsNotCalledFenced() {
+        Worker worker = join();
+        shards.append("acme", "s", 1);
+        worker.next(Duration.ZERO);
+        losesSaves = true;
+        assertThrows(HawserException.class, worker::save);
+        assertThrows(HawserException.class, worker::close);
+        write(late.get(1));
+        assertTrue(worker.save());
+    }
+
+    @Test
+    void anInterruptedWorkerSavesAndLeaves() {
+        Worker worker = join();
+        shards.append("acme", "s", 1);
+        worker.next(Duration.ZERO);
+        worker.handled(0);
+        delayMillis = 20;
+        Thread.currentThread().interrupt();
+        worker.close();
+        assertTrue(Thread.interrupted());
+        assertEquals(List.of(), unsaved(GROUP));
+        assertEquals(WIDTH, join().shards().size());
+    }
+
+    @Test
+    void workersThatEachReadALittleAndLeaveTakeTheShardsInTurn() {
+        shards.range.shards().forEach(shard -> shards.append("acme", shards.streamOn(shard), 100));
+        for (int run = 0; run < WIDTH; run++) {
+            try (Worker worker = join()) {
+                handled.add(worker.next(Duration.ZERO).events().get(0));
+                worker.handled(0);
+            }
+        }
+        assertEquals(WIDTH, handled.stream().map(StoredEvent::stream).distinct().count());
     }
 
     @Test
