@@ -1,5 +1,6 @@
 package dev.hawser.cli.support;
 
+import dev.hawser.storage.disk.SystemError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -167,6 +168,6 @@ public final class Terminal {
     }
 
     private static RuntimeException closed(IOException problem) {
-        return "Broken pipe".equals(problem.getMessage()) ? new OutputClosed() : new OutputFailed(problem);
+        return SystemError.BROKEN_PIPE.caused(problem) ? new OutputClosed() : new OutputFailed(problem);
     }
 }

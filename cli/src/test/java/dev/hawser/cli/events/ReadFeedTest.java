@@ -20,6 +20,8 @@ import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Positions;
 import dev.hawser.testkit.Programs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -78,6 +80,30 @@ class ReadFeedTest {
 
         assertTrue(hawser(1, "read", "acme", "a", "--position", "p").contains("another feed"));
         assertTrue(hawser(2, "read", "acme", "--from", "2").contains("--cursor"));
+    }
+
+    @Test
+    void aFollowedPositionMovesPastEventsOfOtherTypes() throws Exception {
+        hawser(0, "tenant", "create", "sifted");
+        client.append("sifted", "s", List.of(event(1), event(2)));
+        CompletableFuture<String> read = CommandedCluster.meanwhile(() -> hawser(0, "read", "sifted", "--raw",
+                "--follow", "--position", "p", "--type", "Wanted", "--limit", "1"));
+        Positions positions = Feeds.of(client).positions("sifted");
+        while (positions.status("p") == null) {
+            Thread.sleep(50);
+        }
+        assertEquals(0, positions.status("p").lag().events());
+        client.append("sifted", "s", List.of(Events.json("Wanted", "3")));
+        assertEquals("3", read.join());
+    }
+
+    @Test
+    void aReaderThatLeavesIsNoFailureInGerman() throws Exception {
+        hawser(0, "tenant", "create", "german");
+        client.append("german", "s", List.of(Events.binary("", new byte[1 << 19])));
+        Process read = Programs.inGermanOrSkip(cluster.process("read", "german", "--raw")).start();
+        read.getInputStream().close();
+        assertEquals("", new String(read.getErrorStream().readAllBytes(), StandardCharsets.UTF_8));
     }
 
     @Test

@@ -67,7 +67,8 @@ public final class DiskState {
     }
 
     public void fail(Throwable cause) {
-        if (String.valueOf(cause.getMessage()).contains("Too many open files")) {
+        if (cause instanceof Exception
+                && (SystemError.PROCESS_OUT_OF_FILES.caused(cause) || SystemError.SYSTEM_OUT_OF_FILES.caused(cause))) {
             // Nothing reached the disk, so its cache still tells the truth.
             failUntilReopened("the store in " + disk + " could open no more files; raise the limit (`ulimit -n`)");
         } else if (cause instanceof IOException || cause instanceof UncheckedIOException) {

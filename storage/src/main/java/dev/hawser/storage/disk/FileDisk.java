@@ -227,12 +227,11 @@ public final class FileDisk implements Disk {
         return new SecureRandom().nextLong();
     }
 
-    /** Java gives no error number, and the message follows the locale, so the free space is a second witness. */
+    /** Any error counts on a disk with no room, since not every file system says that it is full. */
     private IOException classify(IOException failure) throws IOException {
-        String message = String.valueOf(failure.getMessage());
-        boolean full = message.contains("No space left") || message.contains("quota exceeded")
+        boolean full = SystemError.NO_SPACE.caused(failure) || SystemError.OVER_QUOTA.caused(failure)
                 || freeBytes() < BLOCK_BYTES;
-        return full ? new FullException(message) : failure;
+        return full ? new FullException(String.valueOf(failure.getMessage())) : failure;
     }
 
     @Override

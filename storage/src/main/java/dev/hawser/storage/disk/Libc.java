@@ -45,6 +45,10 @@ final class Libc {
     private static final MethodHandle ADVISE_MEMORY = find("madvise",
             FunctionDescriptor.of(INT, ValueLayout.ADDRESS, LONG, INT));
 
+    private static final MethodHandle ERROR_TEXT = find("strerror", FunctionDescriptor.of(ValueLayout.ADDRESS, INT));
+    private static final MethodHandle TEXT_LENGTH = find("strlen", FunctionDescriptor.of(LONG, ValueLayout.ADDRESS));
+    private static final Charset NATIVE = Charset.forName(System.getProperty("native.encoding"));
+
     private Libc() {}
 
     private static MethodHandle find(String name, FunctionDescriptor signature, Linker.Option... options) {
@@ -61,6 +65,19 @@ final class Libc {
             read(none, words, 0, NO_WAIT, words);
             submit(0, words, 0);
             close(none);
+            // The library opens its translations on first use, which it cannot once descriptors have run out.
+            errorText(0);
+        }
+    }
+
+    /** In the process's language, as the JDK's exceptions have it. */
+    static String errorText(int number) {
+        try {
+            MemorySegment text = (MemorySegment) ERROR_TEXT.invokeExact(number);
+            long length = (long) TEXT_LENGTH.invokeExact(text);
+            return new String(text.reinterpret(length).toArray(ValueLayout.JAVA_BYTE), NATIVE);
+        } catch (Throwable e) {
+            throw new LinkageError("strerror", e);
         }
     }
 
@@ -74,7 +91,7 @@ final class Libc {
     }
 
     private static int open(Path file, int flags) {
-        byte[] name = (file + "\0").getBytes(Charset.forName(System.getProperty("native.encoding")));
+        byte[] name = (file + "\0").getBytes(NATIVE);
         try (Arena arena = Arena.ofConfined()) {
             return (int) OPEN.invokeExact(arena.allocateFrom(ValueLayout.JAVA_BYTE, name), flags);
         } catch (Throwable e) {
