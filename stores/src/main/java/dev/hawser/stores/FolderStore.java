@@ -26,10 +26,12 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Objects as files in a folder, which is usually a shared mount. The folder holds a marker, so that the empty folder
@@ -43,6 +45,11 @@ public final class FolderStore implements ObjectStore {
     /** Listings leave out names that begin so: uploads under way, and a file server's own folders. */
     private static final String HIDDEN = ".";
     private static final int COPY_BYTES = 1 << 18;
+    /** Each item of a listing may take a round trip to a file server, and most callers want only the first few. */
+    private static final int FEWEST_ITEMS = 100;
+    /** Every page reads its folder's names again, so a long folder is listed in about so many. */
+    private static final int PAGES_A_FOLDER = 16;
+    private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Path root;
     private final Path objects;
@@ -198,28 +205,44 @@ public final class FolderStore implements ObjectStore {
             throw failure("list", Objects.requireNonNull(e.getCause()));
         }
         requireMounted();
-        items.sort(Comparator.comparing(Item::name));
         return items;
     }
 
+    /** A folder's name sorts before all that it holds, so taking the least name each time gives the files in order. */
     private void collect(String folder, String after, List<Item> items) throws IOException {
-        if (!Files.isDirectory(path(folder)) && Files.notExists(path(folder))) {
-            return;
+        Queue<String> due = new PriorityQueue<>();
+        long names = readNames(folder, after, due);
+        long began = System.nanoTime();
+        while (!due.isEmpty() && items.size() < Math.max(FEWEST_ITEMS, names / PAGES_A_FOLDER)
+                && (items.isEmpty() || System.nanoTime() - began < PAGE_NANOS)) {
+            StandIn.requireAwaited();
+            String name = due.remove();
+            BasicFileAttributes file = Files.readAttributes(path(name), BasicFileAttributes.class);
+            if (file.isDirectory()) {
+                names += readNames(name + "/", after, due);
+            } else if (name.compareTo(after) > 0) {
+                items.add(new Item(name, file.size()));
+            }
         }
+    }
+
+    /** Adds a folder's names that may be or hold something after {@code after}, and returns how many it has in all. */
+    private long readNames(String folder, String after, Queue<String> due) throws IOException {
+        if (!Files.isDirectory(path(folder)) && Files.notExists(path(folder))) {
+            return 0;
+        }
+        long names = 0;
         try (DirectoryStream<Path> children = Files.newDirectoryStream(path(folder))) {
             for (Path child : children) {
                 String name = folder + child.getFileName();
                 boolean passed = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
                 if (!passed && !name.startsWith(HIDDEN, folder.length())) {
-                    BasicFileAttributes file = Files.readAttributes(child, BasicFileAttributes.class);
-                    if (file.isDirectory()) {
-                        collect(name + "/", after, items);
-                    } else if (name.compareTo(after) > 0) {
-                        items.add(new Item(name, file.size()));
-                    }
+                    due.add(name);
                 }
+                names++;
             }
         }
+        return names;
     }
 
     private Path path(String name) {
@@ -244,9 +267,7 @@ public final class FolderStore implements ObjectStore {
     private StoreException failure(String verb, IOException cause) {
         boolean denied = cause instanceof AccessDeniedException;
         String reason = denied ? "permission denied for " + cause.getMessage() : String.valueOf(cause.getMessage());
-        // Java gives an error's text, and not its number.
-        boolean full = reason.contains("No space left") || reason.contains("quota exceeded");
-        return new StoreException(denied ? Kind.DENIED : full ? Kind.FULL : Kind.UNAVAILABLE,
+        return new StoreException(denied ? Kind.DENIED : Kind.UNAVAILABLE,
                 "cannot " + verb + " the archive " + root + ": " + reason, cause);
     }
 

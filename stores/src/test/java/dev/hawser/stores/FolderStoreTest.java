@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,11 +38,26 @@ class FolderStoreTest extends StoreContract {
     @Test
     void anUploadThatFailsLeavesNothing() throws IOException {
         ObjectStore store = store();
-        fails(Kind.FULL, () -> store.put("x", new Content(5, () -> {
+        assertTrue(fails(Kind.UNAVAILABLE, () -> store.put("x", new Content(5, () -> {
             throw new IOException("No space left on device");
-        })));
+        }))).getMessage().endsWith(": No space left on device"));
         fails(Kind.UNAVAILABLE, () -> store.put("x", new Content(5, Content.of(bytes(4)).source())));
         assertEquals(List.of(folder.resolve(FolderStore.MARKER)), files());
+    }
+
+    @Test
+    void aLongFolderIsListedAPageAtATimeAndInOrder() throws IOException {
+        ObjectStore store = store();
+        // A folder's files sort after the neighbours whose names go on with a dash, and before those with a digit.
+        List<String> names = IntStream.range(0, 150).boxed()
+                .flatMap(n -> Stream.of("a/" + n + "x/in", "a/" + n + "x-1", "a/" + n + "x0")).sorted().toList();
+        for (String name : names) {
+            Path file = folder.resolve("cluster/" + name);
+            Files.createDirectories(file.getParent());
+            Files.createFile(file);
+        }
+        assertEquals(100, store.list("a/", "").size());
+        assertEquals(names, store.stream("", "").map(ObjectStore.Item::name).toList());
     }
 
     @Test

@@ -1,0 +1,8 @@
+# A folder archive with many certificates could not be restored
+
+- **Found by.** A model tester, whose part was callers' machines.
+- **How it showed.** With 17,500 certificates of one shard, on a mount that takes 2 ms for a file's attributes, `cluster restore` gave up on a sound store.
+- **Cause.** `FolderStore.list` asked for every file's size in one call, and a call has 30 s. The restore wanted only the newest.
+- **Fix.** It reads the names, and asks for sizes in order until the page has 100 items or a sixteenth of the folder, whichever is more, or has taken 2 s.
+- **Test.** `FolderStoreTest.aLongFolderIsListedAPageAtATimeAndInOrder`.
+- **Cost.** Each page reads its folder's names again, and that alone must still fit in one call.
