@@ -1,5 +1,6 @@
 package dev.hawser.cli.events;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.admin.Names;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Append the events of a JSON Lines file, each stream's in order. It is safe to interrupt, and to run again.")
 public final class ImportCommand extends HawserCommand {
-    record Imported(long events, long written, long skipped) {}
+    record Imported(long events, long written, long skipped,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long positionSaves) {}
 
     record Checked(long events, long bad) {}
 
@@ -71,8 +73,9 @@ public final class ImportCommand extends HawserCommand {
     }
 
     private void load(EventLines lines, Importer importer) throws IOException, InterruptedException {
+        long positionSaves;
         try {
-            lines.store(importer);
+            positionSaves = lines.store(importer);
         } catch (Importer.RefusedException refusal) {
             throw CliException.of(refusal.failure().code(),
                     inFile() + EventLines.explain(refusal) + "Put that right, and run the command again");
@@ -82,8 +85,13 @@ public final class ImportCommand extends HawserCommand {
         }
         wrote("every line is stored");
         long events = importer.written() + importer.skipped();
-        print(new Imported(events, importer.written(), importer.skipped()), "Imported " + Names.count(events, "event")
-                + ": " + importer.written() + " written, " + importer.skipped() + " already there.");
+        print(new Imported(events, importer.written(), importer.skipped(), positionSaves),
+                "Imported " + Names.count(events, "event")
+                        + ": " + importer.written() + " written, " + importer.skipped() + " already there."
+                        + (positionSaves == 0
+                                ? ""
+                                : " Left out " + Names.count(positionSaves, "save")
+                                        + " of positions, since imported events get new places in the log."));
     }
 
     private String inFile() {
@@ -98,7 +106,7 @@ public final class ImportCommand extends HawserCommand {
             last = line.number();
             String problem = problem(line);
             if (problem == null) {
-                events++;
+                events += line instanceof EventLines.Good ? 1 : 0;
             } else {
                 bad++;
                 terminal().note(Terminal.printable(inFile() + "line " + last + ": " + problem));
@@ -115,6 +123,7 @@ public final class ImportCommand extends HawserCommand {
     private static @Nullable String problem(EventLines.Line line) {
         return switch (line) {
             case EventLines.Bad bad -> bad.cause();
+            case EventLines.PositionSave _ -> null;
             case EventLines.Good good -> {
                 Reply.Failure refusal = Limits.check(new Request.Append("", good.tenant(), good.stream(),
                         Request.Append.ANY_VERSION, List.of(good.event())));

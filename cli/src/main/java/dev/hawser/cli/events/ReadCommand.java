@@ -163,7 +163,9 @@ public final class ReadCommand extends HawserCommand {
             if (saved != null && !feeds.acceptLoss(scope, saved).equals(saved)) {
                 feeds.positions(tenant).acceptLoss(group);
             }
-            work(feeds, new Group(tenant, group, scope, isEnd(where), (int) Math.min(limit, Limits.PAGE_EVENTS), Duration.ofSeconds(patience)),
+            work(feeds,
+                    new Group(tenant, group, scope, isEnd(where), (int) Math.min(limit, Limits.PAGE_EVENTS),
+                            Duration.ofSeconds(patience)),
                     printer);
             return;
         }

@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.client.Importer;
 import dev.hawser.client.text.NotText;
@@ -31,6 +32,9 @@ public final class EventLines {
     /** An event as an append's body has it, with its tenant and stream. */
     public record Good(long number, String tenant, String stream, Event event) implements Line {}
 
+    /** A save of a position, as an export has them. It is left out, since imported events get other places in the log. */
+    public record PositionSave(long number) implements Line {}
+
     /** {@code endsFile} says that nothing after it is worth reading. */
     public record Bad(long number, String cause, boolean endsFile) implements Line {}
 
@@ -59,18 +63,25 @@ public final class EventLines {
         known = Stream.concat(FIELDS.stream(), ignored.stream()).toList();
     }
 
-    /** Stores every line, or those before the first that is bad. Throws as {@link Importer#finish()} does. */
-    public void store(Importer importer) throws IOException, InterruptedException {
+    /**
+     * Stores every event, or those before the first bad line. Throws as {@link Importer#finish()} does.
+     *
+     * @return how many saves of positions were left out
+     */
+    public long store(Importer importer) throws IOException, InterruptedException {
+        long positionSaves = 0;
         for (Line line = next(); line != null; line = next()) {
             switch (line) {
                 case Good good -> importer.addParsed(good.number, good.tenant, good.stream, good.event);
                 case Bad bad -> importer.stopAt(bad.number, Reply.Failure.of(ErrorCode.BAD_REQUEST, bad.cause));
+                case PositionSave _ -> positionSaves++;
             }
             if (inLull && parsed.isEmpty() && ahead.isEmpty()) {
                 importer.finish();
             }
         }
         importer.finish();
+        return positionSaves;
     }
 
     /** Says which line was refused, why, and what is stored. */
@@ -127,7 +138,7 @@ public final class EventLines {
         }
     }
 
-    private Good read(long number, BodyReader body) throws IOException {
+    private Line read(long number, BodyReader body) throws IOException {
         String tenant = null;
         String stream = null;
         EventFields event = new EventFields();
@@ -147,7 +158,10 @@ public final class EventLines {
         if (event.id == null) {
             throw Problem.badRequest("the line needs an id, by which a second run knows that it is stored");
         }
-        return new Good(number, tenant, stream, event.toEvent(body));
+        Event whole = event.toEvent(body);
+        return stream.startsWith(Limits.POSITION_PREFIX) && !whole.json()
+                ? new PositionSave(number)
+                : new Good(number, tenant, stream, whole);
     }
 
     /** Names the cause where the whole file is in another shape. */

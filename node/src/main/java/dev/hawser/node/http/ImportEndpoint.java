@@ -38,8 +38,9 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
         Importer importer = new Importer((request, onReply) -> {
             var _ = backend.send(request).thenAccept(onReply);
         }, key, PATIENCE);
+        long positionSaves;
         try {
-            new EventLines(new Lines(call.body()), ignored, "the parameter ignore",
+            positionSaves = new EventLines(new Lines(call.body()), ignored, "the parameter ignore",
                     backend.bulk(call.reservation().payer())).store(importer);
         } catch (Importer.RefusedException refusal) {
             ErrorCode code = refusal.failure().code();
@@ -52,6 +53,9 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
             json.writeNumberField("events", importer.written() + importer.skipped());
             json.writeNumberField("written", importer.written());
             json.writeNumberField("skipped", importer.skipped());
+            if (positionSaves > 0) {
+                json.writeNumberField("position_saves", positionSaves);
+            }
         }));
     }
 

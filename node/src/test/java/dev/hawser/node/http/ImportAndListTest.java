@@ -87,6 +87,14 @@ class ImportAndListTest {
     }
 
     @Test
+    void anExportsSavesOfPositionsAreLeftOutAndCounted() {
+        String save = "{\"tenant\": \"copy\", \"stream\": \"$hawser/position/p\", \"id\": 1, \"type\": \"PositionSaved\","
+                + " \"data_base64\": \"QUJD\"}\n";
+        assertEquals("{\"events\":2,\"written\":2,\"skipped\":0,\"position_saves\":1}",
+                cluster.post(1, cluster.tenant("copy", 1), "/v1/import", save + lines("copy", 0, 2)).body());
+    }
+
+    @Test
     void anIgnoredFieldIsLeftOutThoughAnEventCouldHaveIt() {
         String key = cluster.tenant("bare", 1);
         assertEquals(200, cluster.post(1, key, "/v1/import?ignore=metadata,type",
