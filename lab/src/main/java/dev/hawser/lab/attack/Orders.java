@@ -18,10 +18,14 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntPredicate;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Gives an order to the cluster of {@code HAWSER_PROFILE}, over connections that are already open.
@@ -38,6 +42,9 @@ final class Orders {
     private static final long POLL_MILLIS = 10;
     private static final int MOST_POLLS_A_SECOND = 6000;
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    /** Stands for a version of the directory that has the order, whichever that is. */
+    private static final long REFUSES = Long.MAX_VALUE;
 
     private Orders() {}
 
@@ -58,7 +65,7 @@ final class Orders {
         Request request = new Request.Locate(credential.key(), tenant);
         time(admin, second, 0, new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(credential.id())),
                 node -> admin.client().atNode(node).send(request).join() instanceof Reply.Failure failure
-                        && failure.code() == ErrorCode.UNAUTHENTICATED);
+                        && failure.code() == ErrorCode.UNAUTHENTICATED ? REFUSES : 0);
     }
 
     /** The gate reads the directory for each frame, so a node refuses the removed one from the order's version on. */
@@ -68,30 +75,28 @@ final class Orders {
         admin.order(List.of(new Change.Remark("about to remove node " + removed)));
         long before = admin.directory().version();
         time(admin, second, removed, new Change.RemoveNode(removed, before),
-                node -> calls.versions(List.of(node)).join().given().getOrDefault(node, before) > before);
-        if (admin.directory().topology().node(removed).since() != before + 1) {
-            throw new IllegalStateException("the next version of the directory was not the removal");
-        }
+                node -> calls.versions(List.of(node)).join().given().getOrDefault(node, before));
     }
 
-    private static void time(Admin admin, long second, int skipped, Change change, IntPredicate refuses)
+    /** Other records may come before the order, so each node's versions are noted until the order's own is known. */
+    private static void time(Admin admin, long second, int skipped, Change change, IntToLongFunction versionAt)
             throws Exception {
         List<Integer> nodes = admin.status().reports().keySet().stream().filter(node -> node != skipped).toList();
         Duration pause = Duration.ofMillis(Math.max(POLL_MILLIS, nodes.size() * 1000L / MOST_POLLS_A_SECOND));
         try (var watchers = Executors.newVirtualThreadPerTaskExecutor()) {
-            if (watchers.invokeAll(nodes.stream().<Callable<Boolean>>map(node -> () -> refuses.test(node)).toList())
+            if (watchers
+                    .invokeAll(nodes.stream()
+                            .<Callable<Boolean>>map(node -> () -> versionAt.applyAsLong(node) == REFUSES).toList())
                     .stream().anyMatch(Future::resultNow)) {
                 throw new IllegalStateException("a node refuses before the order");
             }
             Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
             long sentAt = System.nanoTime();
-            List<Future<Long>> watching = nodes.stream().map(node -> watchers.submit(() -> {
-                do {
-                    Thread.sleep(pause);
-                } while (!refuses.test(node) && System.nanoTime() - sentAt < PATIENCE.toNanos());
-                return (System.nanoTime() - sentAt) / 1_000_000;
-            })).toList();
-            admin.order(List.of(change));
+            AtomicLong ordered = new AtomicLong(REFUSES);
+            List<Future<Long>> watching = nodes.stream().map(node -> watchers
+                    .submit(() -> millisUntil(() -> versionAt.applyAsLong(node), ordered::get, sentAt, pause)))
+                    .toList();
+            ordered.set(admin.order(List.of(change)));
             List<Long> millis = new ArrayList<>();
             for (Future<Long> each : watching) {
                 millis.add(each.get());
@@ -102,6 +107,21 @@ final class Orders {
                     + " ms; by half after " + millis.get(nodes.size() / 2) + ", by 99% after "
                     + millis.get(nodes.size() * 99 / 100));
         }
+    }
+
+    /** When a node was first seen at the order's version or a later one, or the patience if it never was. */
+    private static long millisUntil(LongSupplier version, LongSupplier ordered, long sentAt, Duration pause)
+            throws InterruptedException {
+        NavigableMap<Long, Long> firstSeen = new TreeMap<>();
+        while (System.nanoTime() - sentAt < PATIENCE.toNanos()) {
+            Thread.sleep(pause);
+            firstSeen.putIfAbsent(version.getAsLong(), (System.nanoTime() - sentAt) / 1_000_000);
+            Map.Entry<Long, Long> reached = firstSeen.ceilingEntry(ordered.getAsLong());
+            if (reached != null) {
+                return reached.getValue();
+            }
+        }
+        return PATIENCE.toMillis();
     }
 
     private static void spread(Admin admin, int removed) throws InterruptedException {

@@ -3,11 +3,13 @@ package dev.hawser.lab.bench;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ReplicaStatus;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the nodes' reports from before and after a run. It needs an admin credential. */
@@ -33,10 +35,15 @@ final class ServerWatch {
         if (before.reports().isEmpty() || after.reports().isEmpty()) {
             return null;
         }
-        long terms = growth(terms(before), terms(after));
+        long terms = termsBegun(terms(before), terms(after), Duration.ofNanos(after.atNanos() - before.atNanos()));
         long handOvers = Math.min(terms, handOvers(before, after));
         return new Measurement.ServerUse(terms - handOvers, handOvers,
-                (double) growth(cpu(before), cpu(after)) / (after.atNanos() - before.atNanos()));
+                (double) growth(cpu(before), cpu(after)).sum() / (after.atNanos() - before.atNanos()));
+    }
+
+    /** A recovery makes a shard's term leap. More terms than elections could have begun in that time count as one. */
+    static long termsBegun(Map<Integer, Long> before, Map<Integer, Long> after, Duration between) {
+        return growth(before, after).map(terms -> terms > between.toMillis() ? 1 : terms).sum();
     }
 
     /** A node's count ends with its process, so the hand-overs that it took before a restart pass for elections. */
@@ -63,9 +70,8 @@ final class ServerWatch {
                 .collect(Collectors.toMap(NodeStatus::process, NodeStatus::cpuNanos, Math::max));
     }
 
-    private static <K> long growth(Map<K, Long> before, Map<K, Long> after) {
+    private static <K> LongStream growth(Map<K, Long> before, Map<K, Long> after) {
         return after.entrySet().stream()
-                .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), now.getValue())))
-                .sum();
+                .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), now.getValue())));
     }
 }
