@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
  * refuses until the backlog has been served, so that no append which was let in has to be refused late.
  */
 final class AppendBacklog {
-    /** While shedding, as many may wait as the node acknowledges in this time. */
+    /** While shedding, as many may wait as the node acknowledges in this time, or in two trips if those are longer. */
     private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** A trip may grow by so little in a period that the start of an overload does not pass for a longer way. */
+    private static final long TRIP_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LONGEST_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** So few are no load on any node, however long they take. */
     private static final int HARMLESS_BACKLOG = 64;
     private static final int LEAST_LIMIT = 8;
@@ -47,6 +50,8 @@ final class AppendBacklog {
      * would only keep it that long, and shut the rest out until after the overload.
      */
     private boolean prefersLight;
+    /** How long an append takes that meets no queue: the way there and back, and the commit. */
+    private long tripNanos = LONGEST_TRIP_NANOS;
     private boolean everAcknowledged;
     private long acknowledgedAt;
     /** The last refusal, or the last review that could begin the shedding. */
@@ -99,13 +104,14 @@ final class AppendBacklog {
     }
 
     private void review(long now) {
-        long shortLine = acknowledged * SHORT_WAIT_NANOS / (now - periodStart);
+        long shortLine = acknowledged * Math.max(SHORT_WAIT_NANOS, 2 * tripNanos) / (now - periodStart);
         // If even a few are slow, the cause is the way there, and refusing more would never end.
         if (shortLine < LEAST_LIMIT && waiting <= limit * 3 / 2 && limit == LEAST_LIMIT) {
             overload.stopShedding();
         }
         if (!overload.shedsAny()) {
             calmSince = now;
+            tripNanos = Math.min(LONGEST_TRIP_NANOS, tripNanos + TRIP_GROWTH_NANOS);
         }
         overload.review(acknowledged, refused, waiting > HARMLESS_BACKLOG ? waiting : 0, overflowed,
                 () -> waitingByTenant);
@@ -151,7 +157,8 @@ final class AppendBacklog {
 
     void acknowledged(String tenant, long startedAt, long now) {
         acknowledged++;
-        boolean quick = now - startedAt <= SHORT_WAIT_NANOS / 2;
+        tripNanos = Math.min(tripNanos, now - startedAt);
+        boolean quick = now - startedAt <= tripNanos + SHORT_WAIT_NANOS / 2;
         acknowledgedSlowly += quick ? 0 : 1;
         if (waiting > HARMLESS_BACKLOG) {
             excess -= excessOf(tenant, waitingByTenant.getOrDefault(tenant, 0));

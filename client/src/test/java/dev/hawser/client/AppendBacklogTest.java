@@ -233,6 +233,18 @@ class AppendBacklogTest {
         assertTrue(refused - before > 4000 * 5 * 0.9);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {140, 250, 600})
+    void anOverloadedNodeIsKeptBusyHoweverLongItsCommitsTake(int millis) {
+        delay = millis * MILLI;
+        run(10_000, 10, 5);
+        int before = served;
+        longestWait = 0;
+        run(10_000, 10, 5);
+        assertTrue(served - before > 10_000 * 5 * 0.99, "served " + (served - before));
+        assertTrue(longestWait <= 4 * delay, "waited " + longestWait);
+    }
+
     @Test
     void sheddingEndsOnAPathThatIsOnlyLong() {
         delay = 600 * MILLI;

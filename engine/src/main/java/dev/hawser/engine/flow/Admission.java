@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the node sheds: it refuses what would have to wait, until the excess ends.
  */
 public final class Admission {
-    /** While shedding, the wait that keeps the queue from running dry. */
+    /** While shedding, the wait that keeps the queue from running dry, unless commits are further apart. */
     private static final long SHORT_WAIT_NANOS = 40_000_000;
     /** Half of a caller's usual deadline. */
     private static final long LONGEST_WAIT_NANOS = 5_000_000_000L;
@@ -29,6 +29,7 @@ public final class Admission {
     private final LongAdder shedBytes = new LongAdder();
     /** How many appends the node serves in a short wait. */
     private volatile long shortLine;
+    private volatile long shortWaitNanos = SHORT_WAIT_NANOS;
 
     private final Overload<Payer> overload = new Overload<>();
     private long periodEnd;
@@ -42,7 +43,7 @@ public final class Admission {
     public Reply.@Nullable Failure admit(Payer tenant, FairQueue.Lane lane, Reservation reservation, long bytes,
             long now) {
         if (overload.sheds(tenant)
-                && (queue.tenantsInLine(lane) > shortLine || queue.waitedNanos(tenant, now) > SHORT_WAIT_NANOS)) {
+                && (queue.tenantsInLine(lane) > shortLine || queue.waitedNanos(tenant, now) > shortWaitNanos)) {
             shedBytes.add(bytes);
             return OVERLOADED;
         }
@@ -63,6 +64,7 @@ public final class Admission {
             periodEnd = now + Overload.PERIOD_NANOS;
             queue.refuseOlderThan(LONGEST_WAIT_NANOS, this::overflow);
             FairQueue.Served served = queue.takeServed();
+            shortWaitNanos = Math.max(SHORT_WAIT_NANOS, queue.commitNanos());
             shortLine = served.appends() * SHORT_WAIT_NANOS / Overload.PERIOD_NANOS;
             overload.review(served.bytes(), shedBytes.sumThenReset(), queue.waitingBytes(),
                     overflowedBytes.sumThenReset() > 0, queue::waitingBytesByTenant);

@@ -5,25 +5,29 @@ import dev.hawser.engine.loop.Settings;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ReadAhead;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where admitted appends wait to be proposed. Once an append is proposed, everything after it waits for it in the links and
- * disks that all share, so only a window of bytes is let through, and no tenant or shard may fill that. Tenants take
+ * disks that all share, so only a window of bytes is let through, and no tenant or shard may fill that. Beside
+ * neighbours, a tenant is also held to its {@link TenantWindow}. Tenants take
  * turns by deficit round robin, and each one's appends keep their order. On the loop, except where it says otherwise.
  */
 public final class FairQueue {
-    /** Any tenant may have this much proposed, or an eighth of what all have. In a burst it may have both. */
+    /** Whatever its window, a tenant may have proposed an eighth of what all have, and in a burst this much more. */
     private static final long LEAST_TENANT_BYTES = 64 << 10;
     /**
      * A small node with no time to spare takes 100 to 200 ms to commit, whatever its tenants do. The usual window would then
@@ -34,11 +38,6 @@ public final class FairQueue {
     private static final long STANDING_NANOS = 10_000_000;
     /** A tenant that has had the node to itself for this long delays nobody here, and is held back less. */
     private static final long ALONE_NANOS = 1_000_000_000;
-    /**
-     * So is every tenant while many have waited that long, and for a while after. Commits are then slow whatever one of them
-     * does, and the heaviest would wait out their deadlines behind a window that protects nobody.
-     */
-    private static final long CROWDED_NANOS = 3_000_000_000L;
     private static final long LEAST_WINDOW_BYTES = 3 << 20;
     /** With one more append of the largest size, this bounds what a catch-up message must be able to hold. */
     private static final long SHARD_BYTES = 4 << 20;
@@ -61,6 +60,7 @@ public final class FairQueue {
         private @Nullable ArrayDeque<Account> blocked;
         private volatile int blockedCount;
         private long movedAt;
+        private @Nullable TenantWindow tenantWindow;
 
         /** For {@link ReadAhead}. */
         public long peek() {
@@ -75,8 +75,6 @@ public final class FairQueue {
     private static final class Account {
         final Payer tenant;
         long proposedBytes;
-        /** What it may have proposed beyond the least. It follows how long its appends take to commit. */
-        long window;
         /** Made for the first append that has to wait. */
         @Nullable
         ArrayDeque<Queued> waiting;
@@ -94,9 +92,12 @@ public final class FairQueue {
     private final long leastTenantBytes;
     private final LongSupplier clock;
     private final BooleanSupplier storeHasRoom;
+    private final IntToLongFunction roundTrips;
     private final Executor later;
     private final Runnable advance = this::advance;
-    private final CommitTime commitTime;
+    private final long toleranceNanos;
+    /** By replica set, since one set's majority may be in this region and another's far away. */
+    private final Map<Set<Integer>, TenantWindow> tenantWindows = new HashMap<>();
     /** Of tenants that have something proposed, or have lately had to wait. */
     private final Map<Payer, Account> accounts = new LinkedHashMap<>();
     private final ArrayDeque<Account> turns = new ArrayDeque<>();
@@ -110,18 +111,26 @@ public final class FairQueue {
     private long servedAppends;
     private @Nullable Payer lastTenant;
     private long sharedUntil;
-    private long crowdedUntil;
+    private long commitNanos;
 
-    /** {@code later} runs a task once the caller has returned. */
-    public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, Executor later) {
+    /** {@code roundTrips} gives the time to a node and back, and {@code later} runs a task once the caller has returned. */
+    public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, IntToLongFunction roundTrips,
+            Executor later) {
         windowBytes = Math.max(settings.queueBytes() / 3, LEAST_WINDOW_BYTES);
         leastTenantBytes = settings.small() ? LEAST_TENANT_BYTES_ON_SMALL_NODES : LEAST_TENANT_BYTES;
         this.clock = clock;
         this.storeHasRoom = storeHasRoom;
+        this.roundTrips = roundTrips;
         this.later = later;
         sharedUntil = clock.getAsLong();
-        crowdedUntil = sharedUntil;
-        commitTime = new CommitTime(settings.flushWaitMicros(), sharedUntil);
+        // Even the quickest proposal may wait for a pause between flushes, which is not queueing.
+        toleranceNanos = 2_000_000 + 2_000 * settings.flushWaitMicros();
+    }
+
+    /** Says which nodes commit a lane's appends. */
+    public void place(Lane lane, List<Integer> voters) {
+        lane.tenantWindow = tenantWindows.computeIfAbsent(Set.copyOf(voters),
+                _ -> new TenantWindow(leastTenantBytes / 2, windowBytes * 2 / 3, toleranceNanos, clock.getAsLong()));
     }
 
     /** Lets the append proceed now, or else in its turn. */
@@ -133,7 +142,7 @@ public final class FairQueue {
         }
         Account account = accounts.get(tenant);
         if (turns.isEmpty() && nodeHasRoom() && lane.blocked == null && hasRoom(lane)
-                && (account == null || (account.waitingBytes == 0 && hasRoom(account)))) {
+                && (account == null || (account.waitingBytes == 0 && hasRoom(account, lane)))) {
             waiter.proceed(0);
             return;
         }
@@ -162,11 +171,15 @@ public final class FairQueue {
                         || clock.getAsLong() - lane.movedAt < STALLED_NANOS);
     }
 
-    private boolean hasRoom(Account account) {
-        long share = proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : leastTenantBytes);
-        return account.proposedBytes < windowBytes / 3
-                && (account.proposedBytes < Math.max(leastTenantBytes + account.window, share)
-                        || clock.getAsLong() - sharedUntil >= 0 || clock.getAsLong() - crowdedUntil < 0);
+    private boolean hasRoom(Account account, Lane lane) {
+        long share = isShared()
+                ? proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : leastTenantBytes)
+                : windowBytes / 3;
+        return lane.tenantWindow == null || account.proposedBytes < Math.max(lane.tenantWindow.bytes(), share);
+    }
+
+    private boolean isShared() {
+        return clock.getAsLong() - sharedUntil < 0;
     }
 
     /** Such a tenant would always use its room for bursts, which would lengthen the queue and so raise its share again. */
@@ -176,7 +189,8 @@ public final class FairQueue {
     }
 
     private void offerTurn(Account account) {
-        if (!account.inLine && account.waitingBytes > 0 && hasRoom(account)) {
+        Queued next = account.waiting == null ? null : account.waiting.peek();
+        if (!account.inLine && next != null && hasRoom(account, next.lane)) {
             account.inLine = true;
             turns.add(account);
         }
@@ -230,6 +244,7 @@ public final class FairQueue {
         return first;
     }
 
+    /** The lane must have been {@linkplain #place placed}. */
     public void proposed(Payer tenant, Lane lane, long bytes) {
         accounts.computeIfAbsent(tenant, Account::new).proposedBytes += bytes;
         lane.movedAt = lane.proposedBytes == 0 ? clock.getAsLong() : lane.movedAt;
@@ -241,14 +256,10 @@ public final class FairQueue {
     public void committed(Payer tenant, Lane lane, long bytes, long tookNanos) {
         servedBytes += bytes;
         servedAppends++;
-        long target = commitTime.target(tookNanos);
         Account account = Objects.requireNonNull(accounts.get(tenant));
-        // Over one window of commits, this scales the window by about the target over the time that they took. That news is
-        // a commit old, so growing at the full rate would overshoot.
-        if (account.waiting != null && (tookNanos > target || account.waitingBytes > 0)) {
-            long change = bytes * (target - tookNanos) / (tookNanos > target ? tookNanos : 2 * target);
-            account.window = Math.clamp(account.window + change, Math.min(0, account.window), windowBytes / 3);
-        }
+        TenantWindow window = Objects.requireNonNull(lane.tenantWindow);
+        window.committed(bytes, account.proposedBytes, tookNanos, isShared(), clock.getAsLong());
+        commitNanos = window.commitNanos();
         release(account, lane, bytes);
     }
 
@@ -317,19 +328,16 @@ public final class FairQueue {
         return accounts.values().stream().collect(Collectors.toMap(each -> each.tenant, each -> each.waitingBytes));
     }
 
-    /** Forgets the windows of tenants that are idle, and now and then of all. */
+    /** Forgets the tenants that are idle, and notes how far each set's majority is. */
     public void eachSecond() {
         accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
-        long now = clock.getAsLong();
-        if (waitingSince.values().stream().filter(since -> now - since > ALONE_NANOS).count() > SHARES) {
-            crowdedUntil = now + CROWDED_NANOS;
-            accounts.values().forEach(this::offerTurn);
-        }
-        if (commitTime.beginsAge(now)) {
-            // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one. Even
-            // its least window keeps one up, if its neighbours leave little.
-            accounts.values().forEach(each -> each.window = hasStandingBacklog(each) ? -leastTenantBytes / 2 : 0);
-        }
+        tenantWindows.forEach((voters, window) -> window.setRoundTrip(
+                voters.stream().mapToLong(roundTrips::applyAsLong).sorted().toArray()[voters.size() / 2]));
+    }
+
+    /** How long the last commit would have taken with no queue. */
+    long commitNanos() {
+        return commitNanos;
     }
 
     /** What has committed since the last call. */

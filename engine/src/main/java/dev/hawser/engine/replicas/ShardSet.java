@@ -62,7 +62,8 @@ public final class ShardSet implements ShardsView {
         this.repairs = repairs;
         waits = new Waits(loop);
         fairQueue = new FairQueue(loop.settings, loop::now,
-                () -> loop.store.backlogBytes() <= loop.settings.queueBytes(), loop::later);
+                () -> loop.store.backlogBytes() <= loop.settings.queueBytes(),
+                _ -> Objects.requireNonNull(failureDetector.of(loop.self())).condition().delay(), loop::later);
         timers = new Timers(loop, hosted);
         termAudit = new TermAudit(this, loop);
         former = new FormerReplicas(loop, failureDetector);

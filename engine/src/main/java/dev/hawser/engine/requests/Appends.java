@@ -339,6 +339,7 @@ public final class Appends implements HostedShard.Listener {
     private void remember(UnsequencedAppend unsequenced, LogPosition position) {
         if (written == null || written.term() != position.term()) {
             written = new RecentStreams(position.term(), position.index() - 1);
+            set.fairQueue.place(lane, shard.replica.log().configuration().voters());
         }
         written.wrote(unsequenced.streamKey(), position.index());
     }

@@ -61,6 +61,7 @@ class AdmissionTest {
         @Override
         public void proceed(long waitedNanos) {
             proposedAt = now;
+            queue.place(lane, List.of(1, 2, 3));
             queue.proposed(tenant, lane, BYTES);
             if (!lane.equals(stalledLane)) {
                 pipe.add(this);
@@ -92,7 +93,7 @@ class AdmissionTest {
     private Admission admission = new Admission(queue, 0);
 
     private FairQueue queueWith(int cores) {
-        return new FairQueue(Settings.of(1, 600, 600_000, 4L << 30, cores), () -> now, () -> true, later::add);
+        return new FairQueue(Settings.of(1, 600, 600_000, 4L << 30, cores), () -> now, () -> true, _ -> 0, later::add);
     }
 
     private void offer(Load load, int count) {
