@@ -42,7 +42,7 @@ abstract class StoredClusterTest {
     Path dir;
     private ServerSocket turn;
     OperatedCluster cluster;
-    final Path folder;
+    Path folder;
     private final int format;
 
     StoredClusterTest(int format) {
@@ -52,14 +52,14 @@ abstract class StoredClusterTest {
 
     @BeforeEach
     void unpack() throws Exception {
-        assertEquals(0, new ProcessBuilder("tar", "-xzf", folder.resolve("cluster-with-test-keys.tar.gz").toString(),
-                "-C", dir.toString()).start().waitFor());
-        turn = awaitTurn();
+        turn = unpackInTurn(folder.resolve("cluster-with-test-keys.tar.gz"), dir);
         cluster = new OperatedCluster(dir.resolve("cluster"), NODES.length, 0);
     }
 
-    private static ServerSocket awaitTurn() throws Exception {
-        for (Deadline deadline = new Deadline(Duration.ofMinutes(2));;) {
+    /** The stored nodes may run until the result is closed. */
+    static ServerSocket unpackInTurn(Path tarball, Path into) throws Exception {
+        assertEquals(0, new ProcessBuilder("tar", "-xzf", tarball.toString(), "-C", into.toString()).start().waitFor());
+        for (Deadline deadline = new Deadline(Duration.ofMinutes(5));;) {
             try {
                 return new ServerSocket(TURN_PORT, 1, InetAddress.getLoopbackAddress());
             } catch (BindException busy) {

@@ -70,7 +70,7 @@ class StoredFormat3Test extends StoredClusterTest {
         return cluster.run(cluster.dir.resolve(role + ".profile"), new byte[0], line);
     }
 
-    private Path archive() {
+    Path archive() {
         return cluster.dir.resolve("archive");
     }
 }
