@@ -17,31 +17,44 @@ import java.util.stream.Stream;
 record Mover(Admin admin, Waiting waiting, Terminal terminal) {
     /** Keeps an order well inside one entry's limit. */
     static final int PLACES_PER_ORDER = 16_384;
+    private static final int PLACE_BYTES = 32;
 
     /** Returns the shards that were given new members or a new leader. */
     List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner) throws InterruptedException {
         List<Change.Place> plan = new ArrayList<>();
-        Judgement<Change.Place> part = Judgement.order(admin, status -> {
+        List<Change> changes = new ArrayList<>();
+        Growth growth = new Growth(admin);
+        Judgement<Change> first = Judgement.order(admin, status -> {
             plan.clear();
             plan.addAll(planner.apply(status.topology(), status.unfitForMoves()));
-            return batch(plan, 0);
+            changes.clear();
+            changes.addAll(growth.keysFor(status, plan));
+            changes.addAll(plan);
+            return batch(changes, 0);
         });
-        List<Integer> passedOver = part.status().topology().active().stream().map(NodeSpec::id)
-                .filter(part.status().unfitForMoves()::contains).toList();
+        List<Integer> passedOver = first.status().topology().active().stream().map(NodeSpec::id)
+                .filter(first.status().unfitForMoves()::contains).toList();
         if (!passedOver.isEmpty()) {
             terminal.note("hawser: no shard is moved to " + Names.nodes(passedOver) + "; `hawser status` says why");
         }
-        for (int from = PLACES_PER_ORDER; from < plan.size(); from += PLACES_PER_ORDER) {
-            List<Change.Place> more = batch(plan, from);
-            part = Judgement.order(admin, _ -> more);
+        long index = first.index();
+        for (int from = first.changes().size(); from < changes.size();) {
+            List<Change> more = batch(changes, from);
+            index = Judgement.order(admin, _ -> more).index();
+            from += more.size();
         }
         List<Integer> shards = plan.stream().map(Change.Place::shard).toList();
-        waiting.forMoves(admin, part.index(), shards, terminal);
+        waiting.forMoves(admin, index, shards, terminal);
+        growth.finish(changes, waiting, terminal);
         return shards;
     }
 
-    private static List<Change.Place> batch(List<Change.Place> plan, int from) {
-        return plan.stream().skip(from).limit(PLACES_PER_ORDER).toList();
+    private static List<Change> batch(List<Change> changes, int from) {
+        int end = from;
+        for (int places = 0; end < changes.size() && places < PLACES_PER_ORDER; end++) {
+            places += changes.get(end) instanceof Change.IssueKey issue ? issue.key().encode().length / PLACE_BYTES : 1;
+        }
+        return List.copyOf(changes.subList(from, end));
     }
 
     /** Left to itself the directory would choose a leaving node's successors without knowing which nodes are down. */

@@ -111,6 +111,19 @@ final class Rotation {
     /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
     void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
         unissued.addAll(nodes);
+        List<IssuedKey> keys = sign(status, nodes);
+        int keysPerOrder = ORDER_BYTES / keys.stream().mapToInt(each -> each.encode().length).max().orElse(1);
+        for (int from = 0; from < keys.size(); from += keysPerOrder) {
+            List<IssuedKey> some = keys.subList(from, Math.min(keys.size(), from + keysPerOrder));
+            follow(Judgement.order(admin, () -> status.at(admin.directory()),
+                    now -> some.stream().filter(key -> isUnchanged(key, status.topology(), now.topology()))
+                            .map(Change.IssueKey::new).toList())
+                    .changes());
+        }
+    }
+
+    /** Signs a new key for each of the nodes that answers, and orders nothing. */
+    List<IssuedKey> sign(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
         Map<Integer, KeyRequest> next = Admin.await(admin.calls().callEach(
                 withProvenFloors(status.topology(), nodes.stream().filter(status.reports()::containsKey).toList()),
                 AdminClient.NEXT_KEYS, KeyRequest::decode)).given();
@@ -120,17 +133,17 @@ final class Rotation {
                         rankInUse(status.topology(), id, status.reports().get(id)), request.keys(),
                         given != null ? given : HttpsNames.approved(status.topology(), id, request.inUse())))
                 .forEach(keys::add));
-        int keysPerOrder = ORDER_BYTES / keys.stream().mapToInt(each -> each.encode().length).max().orElse(1);
-        for (int from = 0; from < keys.size(); from += keysPerOrder) {
-            List<IssuedKey> some = keys.subList(from, Math.min(keys.size(), from + keysPerOrder));
-            Judgement<Change.IssueKey> issue = Judgement.order(admin, () -> status.at(admin.directory()),
-                    now -> some.stream().filter(key -> isUnchanged(key, status.topology(), now.topology()))
-                            .map(Change.IssueKey::new).toList());
-            for (Change.IssueKey change : issue.changes()) {
-                int id = change.key().keyCertificate().node();
-                names.addAll(HttpsNames.of(change.key()));
+        return keys;
+    }
+
+    /** Takes the keys in an order that was carried out, for {@link #await}. */
+    void follow(List<? extends Change> ordered) {
+        for (Change change : ordered) {
+            if (change instanceof Change.IssueKey(IssuedKey key)) {
+                int id = key.keyCertificate().node();
+                names.addAll(HttpsNames.of(key));
                 unissued.remove(id);
-                goals.put(id, change.key().rank());
+                goals.put(id, key.rank());
             }
         }
     }
