@@ -90,11 +90,13 @@ export class Grounds {
 
   #succeed(succession) {
     const epoch = this.#authorities.length;
+    const named = this.#root.authorityKeys.get(BigInt(epoch))?.equals(succession.key);
+    const beginsEra = epoch > 1 && this.#authorities[epoch - 1].equals(this.#authorities[epoch - 2]);
     require(
       succession.node === 0n && succession.rank === BigInt(epoch) << KEY_EPOCH_BITS
-        && this.#enrolledBy(succession, this.#authorities[epoch - 1]),
+        && ((beginsEra && named) || this.#enrolledBy(succession, this.#authorities[epoch - 1])),
       `authority ${epoch} is not endorsed by the one before it`);
-    require(this.#root.authorityKeys.get(BigInt(epoch))?.equals(succession.key) ?? true,
+    require(named ?? true,
       `authority ${epoch} is not the one that the trust root names`);
     this.#authorities.push(succession.key);
   }

@@ -10,7 +10,7 @@ import java.util.Map;
  * @param version the directory's version, or 0 if nothing is known
  * @param authorityFloor the lowest authority that is not retired
  * @param keyFloors by node, the lowest {@link KeyRank} that is not retired, where the authority's floor does not say it
- * @param authorityKeys by epoch, the public key in hex of each authority in force
+ * @param authorityKeys by epoch, the public key in hex of each authority in force, and of a drill's own
  * @param directoryMembers by generation, the members ordered for the directory
  * @param directoryGeneration the one that had taken the directory over; earlier ones keep their keys, but sign no news
  * @param routesVersion that of routes which the directory had signed; older ones may seat nodes that have left a shard

@@ -135,7 +135,8 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
             requireNotOlder(map);
             return this;
         }
-        TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), PortableEd25519::verifier);
+        TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), known.authorityKeys(),
+                PortableEd25519::verifier);
         List<VerifyingKey> authorities = chain.authorities();
         known.authorityKeys().forEach((epoch, key) -> ProofException.require(
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),

@@ -8,6 +8,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.TrustChain;
 import java.util.List;
 import java.util.Objects;
 
@@ -55,6 +56,9 @@ final class DirectoryAudit {
 
     void finish() {
         signers.requireAuthorities(directory.topology().authorities().stream().map(AuthorityKey::key).toList());
+        directory.topology().drillAuthorities().forEach(drill -> ProofException
+                .require(signers.known().authorityKeys().containsKey(drill.epoch()),
+                        TrustChain.unendorsed(drill.epoch())));
         if (confirmed != directory.version()) {
             throw ProofException.at(Shards.DIRECTORY, confirmed + 1, FolderAudit.UNCONFIRMED);
         }

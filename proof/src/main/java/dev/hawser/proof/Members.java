@@ -23,7 +23,7 @@ final class Members {
         this.evidence = evidence;
         root.requirePins(evidence.genesis());
         chain = new TrustChain(evidence.cluster(), evidence.genesis().authority().key(), evidence.successions(),
-                VerifyingKey::verifier);
+                root.retirements().authorityKeys(), VerifyingKey::verifier);
         signers = new Signers(root.retirements());
         signers.requireAuthorities(chain.authorities());
         TrustChain.Generation directory = directoryMembers();

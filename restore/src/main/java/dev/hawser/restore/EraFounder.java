@@ -57,7 +57,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The era has an authority of its own, which enrols its nodes. Two restores from copies of one archive give their
  * nodes the same ids and ranks, and only that tells a drill from the real one. Verifiers must follow the way to it, and
- * a cluster that still runs must not, so the way is {@linkplain KeyCertificate#marksEra marked}.
+ * a cluster that still runs must not, so the way is {@linkplain KeyCertificate#marksEra marked}. A drill's authority
+ * gets no endorsement, so nobody follows the way to it.
  */
 public final class EraFounder {
     /** For rotations that never reached the archive. Each adds a line for every node to the revocation list. */
@@ -71,9 +72,16 @@ public final class EraFounder {
     private final RandomGenerator random;
     private final long term;
     private final int keyEpoch;
+    private final boolean drill;
     private final Map<Integer, Signer> standIns = new HashMap<>();
 
     public EraFounder(ArchivedDirectory archived, int authority, SigningKey authorityKey, RandomGenerator random) {
+        this(archived, authority, authorityKey, random, false);
+    }
+
+    public EraFounder(ArchivedDirectory archived, int authority, SigningKey authorityKey, RandomGenerator random,
+            boolean drill) {
+        this.drill = drill;
         this.archived = archived;
         old = archived.directory().topology();
         cluster = archived.directory().cluster();
@@ -145,13 +153,12 @@ public final class EraFounder {
             named.add(new Era.Cut(end.index(), Id128.of(openings.getLast().end().hash()), voters));
         });
         Era era = new Era(term, KeyRank.of(authority, keyEpoch), nodes, named);
+        AuthorityKey own = AuthorityKey.ofEra(cluster, authorityKey, heirEpoch(), heir().publicKey(), root);
         // All in one order, since the old cluster refuses that whole, and would take the authority by itself.
         List<Change> changes = new ArrayList<>(List.of(
                 new Change.PublishAuthority(
                         AuthorityKey.ofEra(cluster, authorityKey, authority + 1, authorityKey.publicKey(), root)),
-                new Change.PublishAuthority(
-                        AuthorityKey.ofEra(cluster, authorityKey, heirEpoch(), heir().publicKey(), root)),
-                new Change.BeginEra(era)));
+                new Change.BeginEra(era), new Change.PublishAuthority(drill ? own.forDrill() : own)));
         nodes.forEach(node -> changes.add(new Change.RetireKeys(node.id(), keyRank())));
         changes.addAll(also);
         SignedCommand order = new SignedCommand(Id128.random(random), actor, timeMillis, changes);

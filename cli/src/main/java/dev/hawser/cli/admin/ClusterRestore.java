@@ -46,7 +46,7 @@ public final class ClusterRestore extends HawserCommand {
     @Option(names = "--archive", paramLabel = "URL", required = true, description = "A folder, or s3://BUCKET/PREFIX. The restored cluster goes on writing to it, so give a drill a copy.")
     private String url = "";
 
-    @Option(names = "--accept-loss", description = "Required: whatever had not reached the archive is lost for good, and the old nodes are retired.")
+    @Option(names = "--accept-loss", description = "Required, except for a drill: whatever had not reached the archive is lost for good, and the old nodes are retired.")
     private boolean acceptLoss;
 
     @Option(names = "--cut-at-damage", order = 923, description = "End a shard before its first damaged or missing volume, and lose all after it, instead of refusing.")
@@ -54,6 +54,12 @@ public final class ClusterRestore extends HawserCommand {
 
     @Option(names = "--accept-retired-keys", order = 924, description = "Take an end that only keys which have since been retired have signed. Whoever holds those could have written it.")
     private boolean acceptRetiredKeys;
+
+    @Option(names = "--drill", description = "Rehearse on a copy of the archive. None of the real cluster's files trusts the drill's nodes or proofs.")
+    private boolean drill;
+
+    @Option(names = "--replace-running", order = 925, description = "Restore although the old cluster still answers. All that it acknowledges from now on is lost.")
+    private boolean replaceRunning;
 
     @Mixin
     private NewMachines target = new NewMachines();
@@ -66,7 +72,9 @@ public final class ClusterRestore extends HawserCommand {
 
     @Override
     protected void run() throws IOException, InterruptedException {
-        AdminCommand.requireUsage(acceptLoss,
+        AdminCommand.requireUsage(!(drill && replaceRunning),
+                "a drill replaces nothing, so leave out --replace-running");
+        AdminCommand.requireUsage(acceptLoss || drill,
                 "a restore loses whatever had not reached the archive, and retires the old"
                         + " nodes. `hawser archive verify --archive URL` shows where it ends; then pass --accept-loss");
         ArchiveLocation location = stores.location(url);
@@ -77,7 +85,8 @@ public final class ClusterRestore extends HawserCommand {
         Hash cluster = Hash.parse(admin.cluster());
         try (ObjectStore store = stores.open(location, cluster)) {
             ArchivedDirectory archived = survey.directory(store, cluster, choice, terminal());
-            ClusterRestorer restorer = new ClusterRestorer(archived, admin, held);
+            ClusterRestorer restorer = new ClusterRestorer(archived, admin, held, drill);
+            requireRightKind(archived.directory(), location, Authority.asHolder(admin, held));
             List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
             Survey.Found found = survey.cuts(archived, admin.retirements(), choice, terminal());
             CutReport report = CutReport.of(found, List.of());
@@ -94,6 +103,22 @@ public final class ClusterRestore extends HawserCommand {
                 target.start(terminal()::progress);
             }
             report(report, restored.directory(), location);
+        }
+    }
+
+    /** Keeps a drill from harming the real cluster, and from being taken for it. */
+    private void requireRightKind(Directory archived, ArchiveLocation location, Profile admin) {
+        boolean ofDrill = !archived.topology().drillAuthorities().isEmpty();
+        if (drill && !ofDrill && location.equals(archived.archive())) {
+            throw CliException.failed("nothing was restored: " + location + " is where the real cluster keeps its"
+                    + " archive, and a drill would write to it. Copy it to another folder or prefix, and pass that");
+        } else if (!drill && ofDrill) {
+            throw CliException.failed("nothing was restored: a drill has written to this archive. Pass the real"
+                    + " archive, or --era N for an era from before the drill, or --drill for another drill");
+        } else if (!drill && !replaceRunning && ReplacedCluster.stillAnswers(admin, archived.topology())) {
+            throw CliException.failed("nothing was restored: a majority of the old cluster's directory still answers."
+                    + " To rehearse, pass --drill and a copy of the archive. To replace that cluster, stop its nodes"
+                    + " first, or pass --replace-running");
         }
     }
 
@@ -139,10 +164,13 @@ public final class ClusterRestore extends HawserCommand {
         }
         lines.addAll(List.of("", "Restored " + report.summary() + " as era " + era + ", on "
                 + Names.nodes(nodes.stream().map(ClusterInitCommand.Placed::id).toList())
-                + ". Every old node is retired."));
+                + (drill ? ". This is a drill, and the real cluster is unchanged." : ". Every old node is retired.")));
         lines.add((target.isLocal() ? "" : ClusterInitCommand.instructions(nodes) + stores.reminder(location))
-                + "It has a new authority: back up its admin files, update clients with `hawser trust refresh`,"
-                + " and hand out the new ca.pem and trust.root. To use the cluster:\n"
+                + (drill
+                        ? "Only its own admin files, ca.pem and trust.root work with it."
+                        : "It has a new authority: back up its admin files, update clients with `hawser trust refresh`,"
+                                + " and hand out the new ca.pem and trust.root.")
+                + " To use the cluster:\n"
                 + "  export HAWSER_PROFILE=" + Terminal.shellWord(profile));
         print(new Result(report, era, profile.toString(), nodes, credentials), String.join("\n", lines));
     }

@@ -21,9 +21,13 @@ import java.util.stream.Stream;
  */
 record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long index) {
     private static final int MOST_LOOKS = 8;
+
+    interface Decider<C> {
+        List<C> changes(ClusterStatus status) throws InterruptedException;
+    }
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    static <C extends Change> Judgement<C> order(Admin admin, Function<ClusterStatus, List<C>> decide)
+    static <C extends Change> Judgement<C> order(Admin admin, Decider<C> decide)
             throws InterruptedException {
         return order(admin, admin::status, decide);
     }
@@ -41,10 +45,10 @@ record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long i
 
     /** {@code decide} refuses by throwing. */
     static <C extends Change> Judgement<C> order(Admin admin, Waiting.Look<ClusterStatus> look,
-            Function<ClusterStatus, List<C>> decide) throws InterruptedException {
+            Decider<C> decide) throws InterruptedException {
         for (int looks = 1;; looks++) {
             ClusterStatus status = look.get();
-            List<C> changes = decide.apply(status);
+            List<C> changes = decide.changes(status);
             if (changes.isEmpty()) {
                 return new Judgement<>(status, changes, 0);
             }

@@ -26,42 +26,54 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
-import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Production goes on beside a drill, whose files and proofs are then put to it. */
+/** Production goes on beside a drill, or beside a real restore that was forced, whose files and proofs are then put to it. */
+@ParameterizedClass
+@ValueSource(strings = {DrillTest.DRILL, "--accept-loss --replace-running"})
 class DrillTest {
+    static final String DRILL = "--drill";
+
     @TempDir
-    static Path dir;
+    static Path folders;
+    private static Path dir;
 
     private static OperatedCluster real;
     private static OperatedCluster drill;
 
-    @BeforeAll
-    static void start() throws Exception {
+    @Parameter
+    String options;
+
+    @BeforeParameterizedClassInvocation
+    static void start(String options) throws Exception {
+        dir = Files.createTempDirectory(folders, "");
         real = new OperatedCluster(dir.resolve("real"), 3, 1, Map.of());
         real.ok("archive set " + dir.resolve("vault"));
         real.ok("tenant create acme");
         real.ok("archive flush --timeout 60");
         real.ok("trust export --out " + dir.resolve("auditor"));
         Vaults.copy(dir.resolve("vault"), dir.resolve("copy"));
-        real.ok("cluster restore --accept-loss --archive " + dir.resolve("copy") + " --inventory "
-                + Vaults.inventory(dir, 1) + " --set memory=32MiB --out " + dir.resolve("drill"));
+        real.ok(restore(options, "copy", "drill"));
         drill = new OperatedCluster(dir.resolve("drill"), 1, 0);
         drill.start(4);
         drill.awaitAtRest();
         assertEquals(0, drill.run(drill.profile, new byte[]{'1'}, "append acme s").exit());
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stop() {
         drill.close();
         real.close();
@@ -100,13 +112,38 @@ class DrillTest {
                 signed.generation(), List.of(added.seal(signed.head().digest(production().cluster())))), routes.map()));
     }
 
-    /** A root must take the proofs of a real restore, which is the same act. */
+    /** A root must take the proofs of a real restore. */
     @Test
-    void aRootFromBeforeItRefusesItsProofs() {
+    void noRootOfProductionTakesADrillsProofs() {
         drill.ok("receipt acme s 1 --out " + dir.resolve("receipt"));
-        OperatedCluster.Ran verdict = real
-                .run("verify " + dir.resolve("receipt") + " --trust " + dir.resolve("auditor/trust.root"));
-        KnownBug.shows("Verified: event", () -> assertEquals(1, verdict.exit(), verdict::out));
+        real.ok("trust export --out " + dir.resolve("later"));
+        String verify = "verify " + dir.resolve("receipt") + " --trust ";
+        real.ok(verify + dir.resolve("drill/trust.root"));
+        for (Object root : List.of(dir.resolve("auditor/trust.root"), dir.resolve("later/trust.root"),
+                production().cluster())) {
+            if (options.equals(DRILL)) {
+                real.refused(verify + root, "from a restore drill");
+            } else {
+                real.ok(verify + root);
+            }
+        }
+    }
+
+    @Test
+    void aPlainRestoreStopsWhileProductionAnswers() throws IOException {
+        real.refused(restore("--accept-loss", "vault", "unmade"), "--drill");
+        real.refused(restore("--accept-loss", "vault", "unmade"), "--replace-running");
+        assertFalse(Files.exists(dir.resolve("unmade")));
+    }
+
+    @Test
+    void aDrillDoesNotWriteToTheRealArchive() throws IOException {
+        real.refused(restore(DRILL, "vault", "unmade"), "is where the real cluster keeps its archive");
+    }
+
+    private static String restore(String options, String archive, String out) throws IOException {
+        return "cluster restore " + options + " --archive " + dir.resolve(archive) + " --inventory "
+                + Vaults.inventory(dir, 1) + " --set memory=32MiB --out " + dir.resolve(out);
     }
 
     private static void assertRefused(RoutesProof proof) {

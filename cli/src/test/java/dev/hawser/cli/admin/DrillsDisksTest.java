@@ -67,7 +67,7 @@ class DrillsDisksTest {
         real.ok("archive set " + dir.resolve("vault"));
         real.ok("archive flush --timeout 60");
         Vaults.copy(dir.resolve("vault"), dir.resolve("copy"));
-        real.ok("cluster restore --accept-loss --archive " + dir.resolve("copy") + " --inventory "
+        real.ok("cluster restore --drill --archive " + dir.resolve("copy") + " --inventory "
                 + Vaults.inventory(dir, 1) + " --set memory=32MiB --out " + dir.resolve("drill"));
     }
 }

@@ -9,6 +9,7 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param certificate its TLS root in DER
  * @param crossCertificate the same root signed by the authority before it, in DER; empty for epoch 0. For a restore's
  *     authority it is a plain signature on the root, which no TLS client can follow.
- * @param endorsement the signature of {@link #succession()}; empty for epoch 0
+ * @param endorsement the signature of {@link #succession()}; empty for epoch 0, and zeros for a drill's
  */
 public record AuthorityKey(int epoch, VerifyingKey key, byte[] certificate, byte[] crossCertificate,
         byte[] endorsement) {
+    private static final byte[] NO_ENDORSEMENT = new byte[SigningKey.SIGNATURE_BYTES];
+
     public static AuthorityKey first(VerifyingKey key, byte[] certificate) {
         return new AuthorityKey(0, key, certificate, new byte[0], new byte[0]);
     }
@@ -35,6 +38,15 @@ public record AuthorityKey(int epoch, VerifyingKey key, byte[] certificate, byte
     public static AuthorityKey ofEra(Hash cluster, SigningKey predecessor, int epoch, VerifyingKey key,
             byte[] certificate) {
         return next(cluster, predecessor, epoch, key, certificate, predecessor.sign(rootDigest(certificate)));
+    }
+
+    /** The same with no endorsement, so that only files which name its key trust it. */
+    public AuthorityKey forDrill() {
+        return new AuthorityKey(epoch, key, certificate, crossCertificate, NO_ENDORSEMENT);
+    }
+
+    public boolean isOfDrill() {
+        return Arrays.equals(endorsement, NO_ENDORSEMENT);
     }
 
     /** Whether this began an era, and that key has signed its root. */

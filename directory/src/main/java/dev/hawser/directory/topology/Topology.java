@@ -139,11 +139,16 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
         return new Retirements(version, authorityFloor,
                 nodes.stream().filter(node -> node.keyFloor() > KeyRank.of(authorityFloor, 1))
                         .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)),
-                authorities.stream().skip(authorityFloor)
+                authorities.stream().filter(each -> each.epoch() >= authorityFloor || each.isOfDrill())
                         .collect(Collectors.toMap(AuthorityKey::epoch, each -> each.key().bits().toString())),
                 IntStream.range(0, generations.size()).boxed()
                         .collect(Collectors.toMap(at -> at, at -> generations.get(at).voters())),
                 placement(Shards.DIRECTORY).settled(), 0, shardSigners());
+    }
+
+    /** Empty unless this cluster descends from a restore drill. */
+    public List<AuthorityKey> drillAuthorities() {
+        return authorities.stream().filter(AuthorityKey::isOfDrill).toList();
     }
 
     private int shardSigners() {

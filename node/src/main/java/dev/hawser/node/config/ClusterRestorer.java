@@ -44,7 +44,7 @@ public final class ClusterRestorer {
      * Throws {@link RestoreException} unless {@code held} has the archive's newest authority, or one that only restores
      * have replaced since.
      */
-    public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held) {
+    public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held, boolean drill) {
         this.archived = archived;
         this.admin = admin;
         cluster = archived.directory().cluster();
@@ -54,7 +54,7 @@ public final class ClusterRestorer {
         if (key == null) {
             throw lacks(newest, held);
         }
-        founder = new EraFounder(archived, newest, key, new SecureRandom());
+        founder = new EraFounder(archived, newest, key, new SecureRandom(), drill);
         authority = Authority.of(founder.heirEpoch(), founder.heir());
     }
 

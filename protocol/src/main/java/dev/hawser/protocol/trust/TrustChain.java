@@ -12,6 +12,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What follows from a cluster's id: its authorities, each signed by the one before, and the directory's members, each
@@ -26,21 +27,31 @@ public final class TrustChain {
     private final SealChecker checker;
     private int eraEpoch;
 
-    /** {@code firstAuthority} comes from a genesis that hashes to {@code cluster}. */
+    /**
+     * @param firstAuthority from a genesis that hashes to {@code cluster}
+     * @param named the keys that the caller's own root gives, in hex by epoch. A drill's authority has no other support.
+     */
     public TrustChain(Hash cluster, VerifyingKey firstAuthority, List<KeyCertificate> successions,
-            Ed25519Library library) {
+            Map<Integer, String> named, Ed25519Library library) {
         this.cluster = cluster;
         authorities.add(firstAuthority);
         for (KeyCertificate next : successions) {
             int epoch = authorities.size();
+            boolean isNamedEra = epoch == eraEpoch && next.key().bits().toString().equals(named.get(epoch));
             ProofException.require(next.node() == 0 && next.rank() == KeyRank.of(epoch, 0)
-                    && library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster), next.signature()),
-                    "authority " + epoch + " is not signed by the one before it");
+                    && (isNamedEra
+                            || library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster),
+                                    next.signature())),
+                    unendorsed(epoch));
             eraEpoch = next.marksEra(authorities.get(epoch - 1)) ? epoch + 1 : eraEpoch;
             authorities.add(next.key());
         }
         checker = new SealChecker(cluster, epoch -> epoch < authorities.size() ? authorities.get(epoch) : null,
                 SealChecker.FEW_SIGNATURES, library);
+    }
+
+    public static String unendorsed(int epoch) {
+        return "authority " + epoch + " is not signed by the one before it, so it is forged or from a restore drill";
     }
 
     /** By epoch. */
