@@ -34,7 +34,7 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
     public static final String CALL = "roll-call";
     /** They change nothing, and the nodes that carry the answers learn nothing of a tenant. */
     public static final Set<String> OPERATIONS = Set.of(AdminClient.STATUS, AdminClient.VERSION, AdminClient.MARK,
-            AdminClient.KEY_IN_USE);
+            AdminClient.KEY_IN_USE, Clocks.CALL);
 
     /**
      * A roll call as it travels. Every node sees it, so its signature is good for nothing else, and not for long.

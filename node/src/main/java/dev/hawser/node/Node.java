@@ -1,6 +1,7 @@
 package dev.hawser.node;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Clocks;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.LeaseClock;
 import dev.hawser.api.Reply;
@@ -10,6 +11,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.directory.DirectoryStart;
@@ -51,6 +53,7 @@ import dev.hawser.transport.Identity;
 import dev.hawser.transport.OpenFiles;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Sockets;
+import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -102,7 +105,7 @@ public final class Node implements NodeContext, AutoCloseable {
     }
 
     /** For tests of a suspended machine, whose wall clock gains on its monotonic one. */
-    static Node start(NodeConfig config, NodeThreads threads, LongSupplier wallMillis) throws IOException {
+    public static Node start(NodeConfig config, NodeThreads threads, LongSupplier wallMillis) throws IOException {
         return new Node(config, threads, Build.CURRENT, wallMillis);
     }
 
@@ -144,6 +147,9 @@ public final class Node implements NodeContext, AutoCloseable {
             wiring.keyRotation.register(operations);
             fallBack.register(operations);
             wiring.removalAges.register(operations);
+            operations.registerForAdmins(Clocks.CALL,
+                    (_, _) -> new Reply.Result(new WireWriter().number(wallMillis.getAsLong()).toBytes()),
+                    Access.MONITOR);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
                 wiring.links.hint(call.body());
                 return new Reply.Result(new byte[0]);

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Calls;
+import dev.hawser.admin.Clocks;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.DirectoryView;
@@ -54,6 +55,7 @@ public final class Admin implements AutoCloseable {
     private final HawserClient client;
     private final AdminClient calls;
     private final Evidence evidence;
+    private boolean clockIsChecked;
 
     private Admin(Path file, List<Detour> detours) throws IOException {
         profile = Profile.load(file);
@@ -202,6 +204,17 @@ public final class Admin implements AutoCloseable {
             versions.forEach((node, version) -> behind.removeIf(each -> each.equals(node) && version >= index));
         } while (!Collections.disjoint(behind, versions.keySet()) && deadline.pause());
         return behind;
+    }
+
+    /** Call this before dating a node's certificate, an authority's or a revocation list. It needs no quorum. */
+    void requireClustersTime() {
+        if (!clockIsChecked) {
+            String objection = await(Clocks.ask(calls, asCommand(calls::quorum).members())).objectionToIssuing();
+            if (objection != null) {
+                throw CliException.failed(objection);
+            }
+            clockIsChecked = true;
+        }
     }
 
     /** The newest authority of the cluster whose secrets are at hand. */

@@ -28,6 +28,7 @@ final class AuthorityChange {
     static boolean begin(Path file) throws IOException, InterruptedException {
         try (Admin admin = Admin.connect(file)) {
             Topology topology = admin.directory().topology();
+            admin.requireClustersTime();
             Authority current = admin.authority();
             int newest = topology.authorities().size() - 1;
             if (current.epoch() < newest) {

@@ -49,6 +49,7 @@ public final class Lockout {
             if (current.epoch() < newest) {
                 throw overtaken(admin.secrets());
             }
+            admin.requireClustersTime();
             Authority next = current.next();
             admin.secrets().update(held -> Stream.concat(held.stream(), Stream.of(next)).toList());
             long ended = admin.order(

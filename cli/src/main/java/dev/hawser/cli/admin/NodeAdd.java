@@ -139,6 +139,7 @@ public final class NodeAdd extends AdminCommand {
         boolean orderedBefore = awaitsItsOrder(bundle, admin, node);
         if (!orderedBefore) {
             DirectoryView view = admin.directory();
+            admin.requireClustersTime();
             Map<String, String> lines = new HashMap<>(settings);
             List<String> names = sharedNames(admin, view.topology());
             if (!names.isEmpty()) {

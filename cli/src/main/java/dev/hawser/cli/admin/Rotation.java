@@ -83,6 +83,7 @@ final class Rotation {
      */
     static @Nullable IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys,
             List<String> names) {
+        admin.requireClustersTime();
         int epoch = nextEpoch(authority.epoch(), node, rankInUse < node.keyFloor() ? 0 : rankInUse);
         return KeyRank.of(authority.epoch(), epoch) > highestUnrecorded(authority.epoch(), node, node.newestRank())
                 ? null

@@ -1,6 +1,10 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Clocks;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Finding;
+import dev.hawser.directory.Build;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,10 +23,13 @@ public final class StatusCommand extends AdminCommand {
     @Override
     protected void run(Admin admin) {
         ClusterStatus status = admin.survey();
-        StatusReport report = StatusReport.of(admin.profile().cluster(), status);
+        List<Finding> clocks = status.level() < Build.FOURTH_LEVEL
+                ? List.of()
+                : Admin.await(Clocks.ask(admin.calls(), status.reports().keySet())).findings();
+        StatusReport report = StatusReport.of(admin.profile().cluster(), status, clocks);
         if (report.health().equals("healthy") && !admin.evidence().isConfirmed()) {
             // Bad news may be one node's word. Good news may not.
-            report = StatusReport.of(admin.profile().cluster(), admin.status());
+            report = StatusReport.of(admin.profile().cluster(), admin.status(), clocks);
         }
         if (json()) {
             print(report, "");

@@ -16,6 +16,7 @@ import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code status --json} prints. Scripts rely on these names. */
@@ -37,7 +38,11 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
             @Nullable List<Integer> movingTo) {}
 
     static StatusReport of(String cluster, ClusterStatus status) {
-        List<Finding> findings = status.findings();
+        return of(cluster, status, List.of());
+    }
+
+    static StatusReport of(String cluster, ClusterStatus status, List<Finding> notes) {
+        List<Finding> findings = Stream.concat(status.findings().stream(), notes.stream()).toList();
         String health = switch (findings.isEmpty() ? Finding.Level.NOTE : findings.getFirst().level()) {
             case DOWN -> "unavailable";
             case WARNING -> "degraded";

@@ -43,6 +43,7 @@ final class TrustFiles {
 
     static Written write(Path folder, Admin admin, Terminal terminal) throws IOException {
         DirectoryView view = admin.directory();
+        admin.requireClustersTime();
         Topology topology = view.topology();
         Revocations revoked = new Revocations(topology, () -> admin.status().level() >= Build.SECOND_LEVEL);
         TrustFolder.write(folder, admin.cluster(), topology, view.version(),

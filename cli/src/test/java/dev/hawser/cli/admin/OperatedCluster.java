@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,6 +101,10 @@ final class OperatedCluster implements AutoCloseable {
         for (int node : nodes) {
             running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads, build));
         }
+    }
+
+    void start(int node, LongSupplier wallMillis) throws IOException {
+        running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads, wallMillis));
     }
 
     Node running(int node) {
