@@ -67,7 +67,7 @@ public final class HawserClient implements AutoCloseable {
             throw new IllegalArgumentException(
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
-        Shared shared = new Shared(cluster, List.of(), Retirements.NONE, options, new Locations(server::locate));
+        Shared shared = new Shared(cluster, List.of(), server.known(), options, new Locations(server::locate));
         return start(new IoThreadGroup(shared, () -> new NettyIo(tls), server::routesProof), options);
     }
 

@@ -43,7 +43,9 @@ final class IoThreadGroup {
         List<String> seeds = new ArrayList<>(shared.seeds());
         Collections.rotate(seeds, first.random().nextInt());
         rounds = new SharedRounds(seeds, new LeaseClock(first::nanos, first::wallMillis));
-        local = localProof == null ? null : new LocalProofs(Hash.parse(shared.cluster()), rounds, localProof);
+        local = localProof == null
+                ? null
+                : new LocalProofs(Hash.parse(shared.cluster()), shared.retirements(), rounds, localProof);
         ioThreads = ios.stream().map(io -> new IoThread(shared, rounds, io)).toList();
         shortLane = local == null ? null : new IoThread(shared, rounds, threads.get());
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "

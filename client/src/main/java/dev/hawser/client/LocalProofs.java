@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalProofs {
     private final Hash cluster;
+    private final Retirements known;
     private final SharedRounds rounds;
     private final Supplier<Reply> source;
     private volatile @Nullable Reply taken;
 
-    LocalProofs(Hash cluster, SharedRounds rounds, Supplier<Reply> source) {
+    LocalProofs(Hash cluster, Retirements known, SharedRounds rounds, Supplier<Reply> source) {
         this.cluster = cluster;
+        this.known = known;
         this.rounds = rounds;
         this.source = source;
     }
@@ -25,7 +27,7 @@ final class LocalProofs {
     void catchUp() {
         Reply latest = source.get();
         if (!latest.equals(taken)) {
-            ProvenRoutes own = ProvenRoutes.from(null, cluster, Retirements.NONE, (Reply.RoutesProof) latest);
+            ProvenRoutes own = ProvenRoutes.from(null, cluster, known, (Reply.RoutesProof) latest);
             rounds.tell(machine -> machine.learn(own));
             taken = latest;
         }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * It may be old. Whether a node in it is still a member is for {@link Rounds} to find out. Immutable.
  */
 final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
-    /** Nothing in a proof tells a drill from the real restore, and a profile is refreshed after that in any case. */
+    /** Nothing in a proof says that a restore has replaced the old cluster, and a profile is refreshed after that in any case. */
     private static final String OTHER_ERA = "it is from a restore that the profile does not know of";
 
     final DirectoryHead head;

@@ -2,6 +2,7 @@ package dev.hawser.node;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
 import dev.hawser.client.ForwardingServer;
 import dev.hawser.directory.Directory;
@@ -10,7 +11,7 @@ import dev.hawser.directory.records.Credential;
 import org.jspecify.annotations.Nullable;
 
 /** Lends a node's copy of the directory to its own client. */
-record Forwarding(Directory directory) implements ForwardingServer {
+record Forwarding(Directory directory, Retirements known) implements ForwardingServer {
     @Override
     public Reply routesProof() {
         return directory.prover().routes(Request.ProveRoutes.NOTHING);

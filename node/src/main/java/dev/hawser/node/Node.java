@@ -155,7 +155,7 @@ public final class Node implements NodeContext, AutoCloseable {
                 return new Reply.Result(new byte[0]);
             });
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
-                    new Forwarding(directory),
+                    new Forwarding(directory, trust.eraAuthorities()),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())
                             // The pools refuse first, and by tenant.
                             .withMemoryBytes(pools().get(Resource.BYTES).capacity()));

@@ -29,7 +29,7 @@ public record ExportHead(TrustEvidence evidence, List<Checkpoint> checkpoints, @
     /** A head with those of each shard's answers that hold, so that one member's bad answer does not spoil it. */
     public static ExportHead of(TrustEvidence evidence, List<Checkpoint> checkpoints, String challenge,
             List<List<End>> answers) {
-        Members members = new Members(evidence, TrustRoot.of(evidence.cluster()));
+        Members members = new Members(evidence, TrustRoot.ofIssuer(evidence.cluster(), evidence));
         return new ExportHead(evidence, checkpoints, new Completeness(challenge,
                 IntStream.range(0, checkpoints.size()).mapToObj(at -> answers.get(at).stream()
                         .filter(end -> holds(members, checkpoints.get(at).body(), challenge, end)).toList())

@@ -5,6 +5,9 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ProofException;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What a verifier takes on trust: which cluster it is dealing with, and which of its keys are retired. */
 public sealed interface TrustRoot {
@@ -17,6 +20,16 @@ public sealed interface TrustRoot {
 
     static TrustRoot of(Hash cluster) {
         return of(cluster, Retirements.NONE);
+    }
+
+    /**
+     * For checking a proof while it is put together. It takes the evidence's word for the authority of a restore, as a drill must, so it
+     * is no root for a verifier.
+     */
+    static TrustRoot ofIssuer(Hash cluster, TrustEvidence own) {
+        return of(cluster, new Retirements(0, 0, Map.of(), IntStream.range(0, own.successions().size()).boxed()
+                .collect(Collectors.toMap(at -> at + 1, at -> own.successions().get(at).key().bits().toString())),
+                Map.of(), 0));
     }
 
     static TrustRoot of(Hash cluster, Retirements retirements) {

@@ -7,6 +7,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
@@ -46,10 +47,13 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
     /** With a new CA that no other certifies, so that whoever trusts an earlier authority refuses its nodes. */
     public static Authority of(int epoch, SigningKey signingKey) {
         KeyPair pair = SecretKeys.tlsPair();
-        // Naming the Ed25519 key makes ca.pem a trust root for offline proofs as well.
-        X500Principal name = new X500Principal(
-                "CN=Hawser authority " + epoch + ",OU=" + signingKey.publicKey().bits());
-        return new Authority(epoch, signingKey, pair.getPrivate(), Certificates.root(name, pair), List.of());
+        return new Authority(epoch, signingKey, pair.getPrivate(),
+                Certificates.root(name(epoch, signingKey.publicKey()), pair), List.of());
+    }
+
+    /** Naming the Ed25519 key makes ca.pem a trust root for offline proofs as well. */
+    static X500Principal name(int epoch, VerifyingKey key) {
+        return new X500Principal("CN=Hawser authority " + epoch + ",OU=" + key.bits());
     }
 
     /** A new authority to succeed this one. */

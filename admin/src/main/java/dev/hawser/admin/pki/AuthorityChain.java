@@ -29,8 +29,14 @@ public final class AuthorityChain {
 
     private static boolean follows(Genesis genesis, AuthorityKey earlier, AuthorityKey later, Authority held) {
         KeyCertificate succession = later.succession();
+        boolean isOwnEra = later.epoch() <= held.epoch() && later.isOfEraAfter(earlier.key());
+        if (later.isOfDrill()) {
+            // Its root names its key, and the authority before has signed that root.
+            return isOwnEra && Der.certificate(later.certificate()).getSubjectX500Principal()
+                    .equals(Authority.name(later.epoch(), later.key()));
+        }
         return succession != null && earlier.key().signed(succession.digest(genesis.cluster()), succession.signature())
-                && ((later.epoch() <= held.epoch() && later.isOfEraAfter(earlier.key())) || certifies(earlier, later));
+                && (isOwnEra || certifies(earlier, later));
     }
 
     private static boolean certifies(AuthorityKey earlier, AuthorityKey later) {

@@ -73,7 +73,7 @@ public final class Exporter {
         while (true) {
             try {
                 ExportHead head = gatherHead(challenge);
-                head.verify(TrustRoot.of(cluster));
+                head.verify(TrustRoot.ofIssuer(cluster, head.evidence()));
                 return head;
             } catch (ProofException tooFewEnds) {
                 // Members that are down or catching up give no end, and those of a shard that has moved do not count.

@@ -92,8 +92,9 @@ class ArchiveVerdictsTest {
                 cluster.ok("export acme --out " + export);
                 cluster.ok("verify " + export);
             }
-            cluster.refused(restore(beforeTheRotation, dir.resolve("doubted"), 3), "--accept-retired-keys");
-            cluster.ok(restore(beforeTheRotation, dir.resolve("doubted"), 3) + " --accept-retired-keys");
+            String doubted = restore(beforeTheRotation, dir.resolve("doubted"), 3) + " --replace-running";
+            cluster.refused(doubted, "--accept-retired-keys");
+            cluster.ok(doubted + " --accept-retired-keys");
 
             cluster.stop(3);
             assertNotEquals(0, cluster.run("keys rotate --authority").exit());
@@ -110,7 +111,7 @@ class ArchiveVerdictsTest {
                 cluster.ok("tenant create lost-" + order);
             }
             cluster.ok("trust refresh " + service);
-            cluster.ok(restore(insideIt, dir.resolve("bundles"), 3) + " --accept-retired-keys");
+            cluster.ok(restore(insideIt, dir.resolve("bundles"), 3) + " --accept-retired-keys --replace-running");
         }
         try (var restored = restored(dir.resolve("bundles"), 4, 5, 6)) {
             restored.ok("tenant create later");

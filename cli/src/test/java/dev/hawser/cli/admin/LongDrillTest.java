@@ -2,7 +2,11 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hawser.api.Event;
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.client.Profile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -28,11 +32,19 @@ class LongDrillTest {
             Path tenant = dir.resolve("tenant.profile");
             drill.ok("credential create drilled --out " + tenant);
             assertEquals(0, drill.run(tenant, new byte[]{'1'}, "append drilled s").exit());
+            drill.ok("keys revoke --node 6");
+            drill.ok("keys enrol --node 6");
+            drill.ok("node add --host 127.0.0.1 --zone z --port " + Ports.freeBase(1) + " --out " + drill.bundle(7));
+            drill.start(7);
+            drill.await("the new node has joined", () -> drill.running(7).engine().isCurrent());
+            assertEquals(2, drill.running(7).client().withKey(Profile.load(tenant).key())
+                    .append("drilled", "s", List.of(Event.json("forwarded", "", "2"))).version());
+            drill.ok("export drilled --out " + dir.resolve("export"));
             drill.ok("receipt drilled s 1 --out " + dir.resolve("receipt"));
             drill.ok("archive flush --timeout 60");
             drill.stop(4, 5, 6);
 
-            for (String proof : new String[]{dir.resolve("receipt").toString(),
+            for (String proof : new String[]{dir.resolve("export").toString(), dir.resolve("receipt").toString(),
                     "--data " + drill.bundle(4).resolve("data")}) {
                 drill.ok("verify " + proof + " --trust " + dir.resolve("drill/trust.root"));
                 drill.refused("verify " + proof + " --trust " + dir.resolve("old/trust.root"), "from a restore drill");

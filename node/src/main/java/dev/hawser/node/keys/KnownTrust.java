@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +206,15 @@ public final class KnownTrust {
             save(folder, new Facts(known.authorities(), known.authorityFloor(), known.floors()), end);
             fallenBack = true;
         }
+    }
+
+    /** Only the keys of the restores that led to this node, since no proof leads to a drill's. A restore lists its root twice. */
+    public Retirements eraAuthorities() {
+        var roots = facts.authorities();
+        return new Retirements(0, 0, Map.of(),
+                IntStream.range(1, roots.size()).filter(epoch -> roots.get(epoch).equals(roots.get(epoch - 1))).boxed()
+                        .collect(Collectors.toMap(epoch -> epoch, epoch -> namedKey(roots.get(epoch)))),
+                Map.of(), 0);
     }
 
     /** What a copy of the directory shows, with all that this node knows beyond it, to check a proof of routes by. */

@@ -49,7 +49,7 @@ final class EvidenceGatherer {
         TrustEvidence evidence = new TrustEvidence(directory.genesis(), directory.successions(),
                 membershipProofs(placement.settled()),
                 attestation, seals);
-        requireHolds(() -> evidence.verify(TrustRoot.of(directory.cluster()), List.of()));
+        requireHolds(() -> evidence.verify(TrustRoot.ofIssuer(directory.cluster(), evidence), List.of()));
         return evidence;
     }
 

@@ -131,7 +131,7 @@ public final class ProofOperations {
         Checkpoint checkpoint = checkpoint(shard, index);
         TrustEvidence evidence = gatherer.gather(caller, tenant, List.of(checkpoint.body()));
         Receipt receipt = Receipt.of(entry, version, checkpoint, evidence);
-        EvidenceGatherer.requireHolds(() -> receipt.verify(TrustRoot.of(directory.cluster())));
+        EvidenceGatherer.requireHolds(() -> receipt.verify(TrustRoot.ofIssuer(directory.cluster(), evidence)));
         return ReceiptJson.encode(receipt);
     }
 
