@@ -24,7 +24,9 @@ public final class Cursor {
 
     /** Has no fingerprints, and keeps the stream's name out of the text. */
     private static final int FORMAT_1 = 1;
-    private static final int FORMAT = 2;
+    /** Names no history. It is still written when none is known, so that earlier releases can read it until level 4. */
+    private static final int FORMAT_2 = 2;
+    private static final int FORMAT = 3;
     private static final int CHECK_BYTES = 9;
     private static final int MOST_SHARDS = 1 << 16;
     private static final int HAS_SKIP = 1;
@@ -44,21 +46,22 @@ public final class Cursor {
      *
      * @param slot the shard's rank among the feed's shards
      * @param fingerprint that of {@link #seen()}
+     * @param history likewise
      */
-    public record Place(int slot, long after, int skip, int fingerprint) {
+    public record Place(int slot, long after, int skip, int fingerprint, int history) {
         /** The place just after an entry. */
         public static Place after(int slot, Anchor entry) {
-            return new Place(slot, entry.index(), 0, entry.fingerprint());
+            return new Place(slot, entry.index(), 0, entry.fingerprint(), entry.history());
         }
 
         /** The place after the first {@code events} of an entry that has more. */
         public static Place within(int slot, Anchor entry, int events) {
-            return new Place(slot, entry.index() - 1, events, entry.fingerprint());
+            return new Place(slot, entry.index() - 1, events, entry.fingerprint(), entry.history());
         }
 
         /** The last entry that the reader has seen, whole or in part. */
         public Anchor seen() {
-            return new Anchor(skip == 0 ? after : after + 1, fingerprint);
+            return new Anchor(skip == 0 ? after : after + 1, fingerprint, history);
         }
 
         public boolean isBefore(Place other) {
@@ -112,22 +115,38 @@ public final class Cursor {
 
     private static Cursor read(WireReader in, Feed expected) {
         int format = in.u8();
-        WireReader.require(format == FORMAT || format == FORMAT_1, "unknown format");
-        String stream = format == FORMAT ? in.optional(WireReader::string) : expected.stream;
+        WireReader.require(format >= FORMAT_1 && format <= FORMAT, "unknown format");
+        String stream = format != FORMAT_1 ? in.optional(WireReader::string) : expected.stream;
         int turns = in.smallNumber();
-        int flagBits = format == FORMAT ? FLAG_BITS : 1;
+        List<Integer> histories = format == FORMAT ? in.list(MOST_SHARDS, Cursor::readInt) : List.of(Anchor.UNKNOWN);
+        int flagBits = format != FORMAT_1 ? FLAG_BITS : 1;
         List<Place> places = new ArrayList<>();
         do {
             WireReader.require(places.size() < MOST_SHARDS, "too many shards");
             long packed = in.number();
             long flags = packed & ((1 << flagBits) - 1);
             WireReader.require(packed >> flagBits < WireReader.MAX_NUMBER >> FLAG_BITS, "index out of range");
+            boolean known = (flags & HAS_FINGERPRINT) != 0;
             places.add(new Place(places.size(), packed >> flagBits, (flags & HAS_SKIP) == 0 ? 0 : in.smallNumber(),
-                    (flags & HAS_FINGERPRINT) == 0 ? Anchor.UNKNOWN : ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt()));
+                    known ? readInt(in) : Anchor.UNKNOWN, known ? readOneOf(histories, in) : Anchor.UNKNOWN));
         } while (in.hasMore());
         Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream), places.toArray(Place[]::new));
         cursor.turnTo(turns % places.size(), turns / places.size());
         return cursor;
+    }
+
+    private static int readInt(WireReader in) {
+        return ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt();
+    }
+
+    private static void writeInt(int bits, WireWriter out) {
+        out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(bits).array());
+    }
+
+    private static int readOneOf(List<Integer> histories, WireReader in) {
+        int rank = histories.size() == 1 ? 0 : in.smallNumber();
+        WireReader.require(rank < histories.size(), "no such history");
+        return histories.get(rank);
     }
 
     public Feed feed() {
@@ -181,8 +200,15 @@ public final class Cursor {
     }
 
     public String text() {
-        WireWriter out = new WireWriter().u8(FORMAT).optional(feed.stream, (name, to) -> to.string(name))
+        List<Integer> histories = Arrays.stream(places).filter(place -> place.fingerprint != Anchor.UNKNOWN)
+                .map(Place::history).distinct().toList();
+        boolean named = histories.stream().anyMatch(history -> history != Anchor.UNKNOWN);
+        WireWriter out = new WireWriter().u8(named ? FORMAT : FORMAT_2)
+                .optional(feed.stream, (name, to) -> to.string(name))
                 .number(turn + (long) pagesInTurn * places.length);
+        if (named) {
+            out.list(histories, Cursor::writeInt);
+        }
         for (Place place : places) {
             boolean known = place.fingerprint != Anchor.UNKNOWN;
             out.number(place.after << FLAG_BITS | (place.skip > 0 ? HAS_SKIP : 0) | (known ? HAS_FINGERPRINT : 0));
@@ -190,7 +216,10 @@ public final class Cursor {
                 out.number(place.skip);
             }
             if (known) {
-                out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(place.fingerprint).array());
+                writeInt(place.fingerprint, out);
+            }
+            if (known && histories.size() > 1) {
+                out.number(histories.indexOf(place.history));
             }
         }
         return withChecksum(out.toBytes());

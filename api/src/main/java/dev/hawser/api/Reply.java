@@ -50,22 +50,41 @@ public sealed interface Reply {
      * @param through the index to continue after
      * @param more whether committed entries follow it
      * @param anchors in log order, the entries at which a reader of this page may stop
+     * @param history the {@linkplain Anchor#history history} of them all
      */
-    record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors) implements Reply {
+    record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors,
+            int history) implements Reply {
+        public FeedPage {
+            for (Anchor anchor : anchors) {
+                if (anchor.history() != Anchor.UNKNOWN) {
+                    throw new IllegalArgumentException("a page names its anchors' history once");
+                }
+            }
+        }
+
+        public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors) {
+            this(events, through, more, anchors, Anchor.UNKNOWN);
+        }
+
         public FeedPage(List<StoredEvent> events, long through, boolean more) {
             this(events, through, more, List.of());
+        }
+
+        public FeedPage in(int ofHistory) {
+            return new FeedPage(events, through, more, anchors, ofHistory);
         }
 
         /** The entry at an index. Its fingerprint is unknown unless it is one of the anchors. */
         public Anchor anchorAt(long index) {
             Anchor unknown = new Anchor(index, Anchor.UNKNOWN);
             int at = Collections.binarySearch(anchors, unknown, Comparator.comparingLong(Anchor::index));
-            return at < 0 ? unknown : anchors.get(at);
+            return at < 0 || index == 0 ? unknown : anchors.get(at).in(history);
         }
 
         @Override
         public void write(WireWriter out) {
             out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
+            Anchor.writeHistory(history, out);
         }
     }
 
@@ -231,7 +250,7 @@ public sealed interface Reply {
             case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
                     in.smallNumber());
             case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
-                    in.list(many, Anchor::read));
+                    in.list(many, Anchor::read), Anchor.readHistory(in));
             case 3 -> new Located(ShardRange.read(in), in.bytes());
             case 4 ->
                 new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));

@@ -78,6 +78,7 @@ public sealed interface Request {
                     .optional(stream, (text, to) -> to.string(text))
                     .number(shard).number(after).number(limit).number(waitMillis);
             seen.write(out);
+            Anchor.writeHistory(seen.history(), out);
         }
     }
 
@@ -225,7 +226,8 @@ public sealed interface Request {
             case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
                     in.optional(WireReader::string));
             case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
-                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(), Anchor.read(in));
+                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(),
+                    Anchor.read(in).in(Anchor.readHistory(in)));
             case 3 -> new Locate(in.string(), in.string(), in.smallNumber());
             case 4 -> new Routes(in.string());
             case 5 -> new Call(in.string(), in.string(), in.bytes());

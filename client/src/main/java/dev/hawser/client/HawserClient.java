@@ -158,7 +158,7 @@ public final class HawserClient implements AutoCloseable {
      *
      * @param tenant null for every tenant, which takes a credential for all of them
      * @param stream null for every stream
-     * @param after an index. It cannot show its history, so past a restore's cut it gets {@code LOST_IN_RESTORE}: use a cursor.
+     * @param after an index. It cannot show its history, so past the cut of a restore or a recovery it gets {@code LOST_IN_RESTORE}: use a cursor.
      * @param wait how long to wait if there are none, on top of the timeout; with zero the read is linearizable
      */
     public Reply.FeedPage feed(@Nullable String tenant, @Nullable String stream, int shard, long after, int limit,

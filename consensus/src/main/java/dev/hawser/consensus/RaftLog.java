@@ -19,6 +19,7 @@ import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -171,6 +172,11 @@ public final class RaftLog {
     /** The ballot that elected the leader of the last committed entry, or null if none is committed. */
     public @Nullable Ballot committedBallot() {
         return committedActive.control == null ? null : committedActive.control.proof().ballot();
+    }
+
+    /** The history that the last committed entry was made in. */
+    public RecoveryRecord committedHistory() {
+        return committedActive.control == null ? RecoveryRecord.NONE : committedActive.control.history();
     }
 
     /** Where the newest committed control entry is. */

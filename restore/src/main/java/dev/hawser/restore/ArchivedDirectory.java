@@ -8,6 +8,8 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,40 @@ import org.jspecify.annotations.Nullable;
  */
 public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta> deltas, long listed,
         @Nullable String damage, @Nullable String fork, List<Directory> others) {
+    /** The last recovery that it has been through. */
+    RecoveryRecord history() {
+        return historyAfter(deltas.size());
+    }
+
+    private RecoveryRecord historyAfter(int count) {
+        return deltas.subList(0, count).reversed().stream().flatMap(delta -> delta.entries().reversed().stream())
+                .flatMap(entry -> entry.body() instanceof ControlEntry control
+                        ? Stream.of(control.history())
+                        : Stream.empty())
+                .findFirst().orElse(RecoveryRecord.NONE);
+    }
+
+    /** As much of it as a recovery keeps. */
+    ArchivedDirectory keptBy(RecoveryRecord recovery) {
+        int count = deltas.size();
+        while (count > 0 && !isKept(recovery, count)) {
+            count--;
+        }
+        Directory kept = new Directory(directory.genesis());
+        deltas.subList(0, count).forEach(kept::apply);
+        return new ArchivedDirectory(catalog, kept, deltas.subList(0, count), listed, damage, fork, others);
+    }
+
+    private boolean isKept(RecoveryRecord recovery, int count) {
+        long last = deltas.get(count - 1).entries().getLast().index();
+        return last <= recovery.from().index() && Recoveries.keeps(recovery, historyAfter(count), last);
+    }
+
+    ArchivedDirectory orDamagedBy(@Nullable String problem) {
+        return new ArchivedDirectory(catalog, directory, deltas, listed, damage == null ? problem : damage, fork,
+                others);
+    }
+
     /** Those that only the other histories have. */
     List<Id128> ordersLeft() {
         return others.stream().flatMap(other -> other.audit().stream()).map(Outcome::order)

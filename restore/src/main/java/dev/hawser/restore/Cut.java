@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param damage why more that the archive names cannot be had, or null
  * @param signersRetired whether it rests only on keys or members that have since been retired
  * @param forks the other histories that were passed over, and why
+ * @param hasNamesake whether no recovery tells one of those from this one, so that no cursor can either
  * @param listing what the era's catalog named
  */
 public record Cut(int shard, LogPosition end, @Nullable Certified certified, @Nullable String damage,
-        boolean signersRetired, List<String> forks, Listing listing) {
+        boolean signersRetired, List<String> forks, boolean hasNamesake, Listing listing) {
     public record Certified(ArchiveCertificate certificate, Base base) {}
 
     public Base.Totals totals() {

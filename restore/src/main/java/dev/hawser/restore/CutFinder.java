@@ -73,7 +73,9 @@ public final class CutFinder {
         private final Set<Hash> undermined = new HashSet<>();
         private @Nullable String damage;
         private long damagedThrough;
+        private @Nullable String damagedRecovery;
         private boolean floorIsGone;
+        private boolean hasNamesake;
 
         Search(ShardCertificates certificates) {
             this.certificates = certificates;
@@ -101,7 +103,10 @@ public final class CutFinder {
         }
 
         private @Nullable Chain chain(Catalog era, Listing listed) {
-            ArchiveCertificate tip = new ShardBranches(certificates, era, listed, choice, readsVolumes).end(forks::add);
+            ShardBranches.End end = new ShardBranches(certificates, era, listed, choice, readsVolumes).end(forks::add);
+            hasNamesake |= end.hasNamesake();
+            damagedRecovery = damagedRecovery == null ? end.damage() : damagedRecovery;
+            ArchiveCertificate tip = end.tip();
             return tip == null ? null : certificates.chain(tip);
         }
 
@@ -122,12 +127,12 @@ public final class CutFinder {
         }
 
         private Cut cut(LogPosition end, Cut.@Nullable Certified certified, boolean signersRetired) {
-            String problem = damagedThrough > end.index() ? damage : null;
+            String problem = damagedThrough > end.index() ? damage : damagedRecovery;
             if (floorIsGone || end.index() < certificates.floor()) {
                 problem = "it was restored through entry " + certificates.floor()
                         + ", and the archive no longer proves that much" + (problem == null ? "" : ": " + problem);
             }
-            return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), listing);
+            return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), hasNamesake, listing);
         }
 
         /** Null for one that a running cluster has added since the directory was read. */

@@ -59,7 +59,7 @@ final class DirectoryBranches {
 
     private static Genesis genesis(Catalog catalog, Hash cluster) {
         for (ObjectStore.Item copy : Fetch.patiently(catalog::genesisCopies)) {
-            Genesis genesis = Fetch.unlessDamaged(() -> Fetch.checked(catalog.store(), copy, bytes -> {
+            Genesis genesis = Fetch.unlessDamaged(() -> Fetch.checked(catalog, copy, bytes -> {
                 WireReader.require(Founding.cluster(bytes).equals(cluster), "it is not this cluster's");
                 return Genesis.decode(bytes);
             }), _ -> {});
@@ -79,7 +79,7 @@ final class DirectoryBranches {
             List<Delta> held = seen.contains(part.mark())
                     ? null
                     : Fetch.unlessDamaged(
-                            () -> Fetch.checked(catalog.store(), part.item(), bytes -> decode(part, bytes)),
+                            () -> Fetch.checked(catalog, part.item(), bytes -> decode(part, bytes)),
                             damage -> unreadable.put(part, damage));
             if (held != null) {
                 held.stream().filter(delta -> seen.add(Catalog.mark(List.of(Restored.encode(delta)))))

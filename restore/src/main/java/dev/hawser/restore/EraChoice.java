@@ -5,9 +5,14 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.EventBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -45,7 +50,7 @@ public final class EraChoice {
         // Restores from two copies of an archive have the same number.
         List<ArchivedDirectory> branches = all.stream().filter(each -> number(each.era()) == number)
                 .flatMap(each -> DirectoryBranches.read(each, cluster).stream()).toList();
-        ArchivedDirectory chosen = branches.size() == 1 ? branches.getFirst() : among(branches, choice);
+        ArchivedDirectory chosen = among(branches, choice);
         if (chosen.directory().eras().term() != chosen.catalog().era()) {
             throw new RestoreException("the archive has only a part of the directory of era " + number
                     + (chosen.damage() == null ? "" : " (" + chosen.damage() + ")"));
@@ -61,9 +66,28 @@ public final class EraChoice {
      * then.
      */
     private static ArchivedDirectory among(List<ArchivedDirectory> branches, HistoryChoice choice) {
+        List<HistoryChoice.Branch<ArchivedDirectory>> rivals = new ArrayList<>();
+        Map<Catalog, @Nullable String> damage = new HashMap<>();
+        for (Catalog catalog : branches.stream().map(ArchivedDirectory::catalog).distinct().toList()) {
+            List<ArchivedDirectory> own = branches.stream().filter(each -> each.catalog().equals(catalog)).toList();
+            Recoveries recoveries = Recoveries.read(catalog, Shards.DIRECTORY,
+                    own.stream().map(ArchivedDirectory::history).toList(),
+                    own.stream().map(ArchivedDirectory::directory).toList());
+            damage.put(catalog, recoveries.damage());
+            recoveries.unproven().stream().filter(recovery -> !own.stream()
+                    .allMatch(each -> Recoveries.keeps(recovery, each.history(), each.directory().version())))
+                    .forEach(recovery -> rivals.add(HistoryChoice.Branch.unproven(
+                            own.stream().map(each -> each.keptBy(recovery))
+                                    .max(Comparator.comparingLong(each -> each.directory().version())).orElseThrow(),
+                            recovery)));
+        }
+        if (branches.size() + rivals.size() == 1) {
+            return branches.getFirst().orDamagedBy(damage.get(branches.getFirst().catalog()));
+        }
         HistoryChoice.Chosen<ArchivedDirectory> chosen = choice.among("the directory",
-                branches.stream().map(each -> branch(each, branches, choice.live())).toList());
-        ArchivedDirectory taken = chosen.history();
+                Stream.concat(branches.stream().map(each -> branch(each, branches, choice.live())), rivals.stream())
+                        .toList());
+        ArchivedDirectory taken = chosen.history().orDamagedBy(damage.get(chosen.history().catalog()));
         return new ArchivedDirectory(taken.catalog(), taken.directory(), taken.deltas(), taken.listed(), taken.damage(),
                 chosen.note(), others(taken, branches));
     }
@@ -84,7 +108,7 @@ public final class EraChoice {
                         : Stream.empty())
                 .max(Long::compare).orElse(HistoryChoice.UNDATED);
         boolean doubted = others.stream().anyMatch(other -> archived.signers().anyMatch(new Proofs(other)::isRetired));
-        return new HistoryChoice.Branch<>(archived, directory.position(), time,
+        return new HistoryChoice.Branch<>(archived, archived.history(), directory.position(), time,
                 (time == HistoryChoice.UNDATED
                         ? "no record since the fork"
                         : "last record of " + HistoryChoice.time(time)) + ", last order: "

@@ -2,6 +2,7 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
@@ -35,6 +36,7 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.ArrayList;
@@ -149,7 +151,8 @@ public final class EraFounder {
             List<Integer> voters = layout.voters(shard).stream().map(id -> nodes.get(id - 1).id()).toList();
             LogPosition end = shard == Shards.DIRECTORY ? directoryEnd : cuts.get(shard).end();
             Cut.Certified base = shard == Shards.DIRECTORY ? null : cuts.get(shard).certified();
-            openings.add(opening(shard, end, base == null ? null : base.certificate(), voters, signers));
+            openings.add(opening(shard, end, historyAfter(shard == Shards.DIRECTORY ? null : cuts.get(shard)),
+                    base == null ? null : base.certificate(), voters, signers));
             named.add(new Era.Cut(end.index(), Id128.of(openings.getLast().end().hash()), voters));
         });
         Era era = new Era(term, KeyRank.of(authority, keyEpoch), nodes, named);
@@ -192,14 +195,30 @@ public final class EraFounder {
                 old.authorities().getFirst(), Id128.ZERO);
     }
 
-    private SealedBatch opening(int shard, LogPosition end, @Nullable ArchiveCertificate certificate,
+    /** A shard, or with null the directory, stays in the history of its cut. */
+    private RecoveryRecord historyAfter(@Nullable Cut cut) {
+        if (cut == null) {
+            return archived.history();
+        }
+        RecoveryRecord history = cut.certified() == null ? RecoveryRecord.NONE : cut.certified().base().history();
+        if (!cut.hasNamesake() || archived.directory().level() < Build.FOURTH_LEVEL) {
+            return history;
+        }
+        // Cursors of the other branch bear this history's name, and must not go on from the cut.
+        Id128 id = Id128.of(Sha256.of(Domain.RECOVERY.begin().number(term)));
+        return history.fork(cut.shard(), new RecoveryRecord.Fork(id, cut.end(), false), List.of(), List.of())
+                .signed(cluster, authority, authorityKey);
+    }
+
+    private SealedBatch opening(int shard, LogPosition end, RecoveryRecord history,
+            @Nullable ArchiveCertificate certificate,
             List<Integer> voters,
             IntFunction<Signer> signers) {
         int generation = old.placement(shard).ordered() + 1;
         // No process will have this incarnation, so the members start as after a power cut, and elect again.
         Incarnation founding = new Incarnation(random.nextLong() | 1, RecoveryStatus.UNVERIFIED);
         Ballot ballot = new Ballot(shard, term, false, voters.getFirst(), founding.incarnationId(), end,
-                new Electorate(generation, generation));
+                new Electorate(generation, generation), history);
         List<Vote> votes = voters.stream()
                 .map(node -> new Vote(founding, signers.apply(node).seal(ballot.digest(cluster, founding)))).toList();
         Configuration members = new Configuration(generation, voters, generation, voters, false, voters.stream()

@@ -1,9 +1,9 @@
 package dev.hawser.restore;
 
+import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Tells an object that is damaged from a store that stumbled, since damage can cost a restore events. */
 final class Fetch {
     private static final int TRIES = 3;
-    private static final int MAX_BYTES = 64 << 20;
 
     private Fetch() {}
 
@@ -47,11 +46,10 @@ final class Fetch {
     }
 
     /** {@code check} decodes the object, and throws {@link MalformedException} unless it holds. */
-    static <T extends @Nullable Object> T checked(ObjectStore store, ObjectStore.Item item, Function<byte[], T> check) {
+    static <T extends @Nullable Object> T checked(Catalog catalog, ObjectStore.Item item, Function<byte[], T> check) {
         return patiently(() -> {
             try {
-                WireReader.require(item.size() >= 0 && item.size() <= MAX_BYTES, "it is too large");
-                return check.apply(store.get(item.name(), 0, (int) item.size()));
+                return check.apply(catalog.read(item));
             } catch (MalformedException e) {
                 throw StoreException.wrong(item.name(), String.valueOf(e.getMessage()));
             }

@@ -5,10 +5,11 @@ public final class ForkException extends RestoreException {
     private final String fork;
 
     ForkException(String fork) {
-        super("the archive has two histories, as after `node vouch --accept-loss`, a put-back or a copy of the cluster: "
-                + fork + ". Name the one that the cluster went on with, with --history NAME; --history "
+        super("the archive has two histories, and nothing in it proves which one the cluster went on with: "
+                + fork + ". Name one with --history NAME; --history "
                 + HistoryChoice.NEWEST
-                + " takes the one written to last at every fork, if each branch has a time and no retired keys signed that one");
+                + " takes the last recovery at every fork, or else the branch written to last,"
+                + " if each has a time and no retired keys signed that one");
         this.fork = fork;
     }
 

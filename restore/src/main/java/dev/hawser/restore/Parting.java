@@ -28,7 +28,7 @@ public record Parting(List<Listing> certificates, List<Id128> ordersLeft) {
     /** Of an era in this directory. One that has none is taken to have seen nothing past its cuts. */
     static Parting of(Catalog begun, Era era, Directory directory) {
         return Fetch.patiently(begun::partings).stream()
-                .map(item -> Fetch.unlessDamaged(() -> Fetch.checked(begun.store(), item,
+                .map(item -> Fetch.unlessDamaged(() -> Fetch.checked(begun, item,
                         bytes -> WireReader.whole(bytes, in -> read(in, directory.shardCount()))), _ -> {}))
                 .filter(Objects::nonNull).findFirst()
                 .orElseGet(() -> new Parting(IntStream.range(0, directory.shardCount())

@@ -6,10 +6,14 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,6 +28,7 @@ final class ShardBranches {
     private final HistoryChoice choice;
     private final boolean isOneChain;
     private final Set<Chain> live = new HashSet<>();
+    private final Map<Chain, RecoveryRecord> histories = new HashMap<>();
 
     /** {@code readsAll} is false to go by the names where those show one chain, since a shard may have millions. */
     ShardBranches(ShardCertificates certificates, Catalog catalog, Listing listing, HistoryChoice choice,
@@ -48,9 +53,17 @@ final class ShardBranches {
                 .map(certificates::soundBase).orElse(null);
     }
 
-    /** Null if there is no sound certificate. {@code notes} hears of each history that is passed over. */
-    @Nullable
-    ArchiveCertificate end(Consumer<String> notes) {
+    /**
+     * Where the history to follow ends.
+     *
+     * @param tip null if it has no sound certificate
+     * @param hasNamesake as in {@link HistoryChoice.Chosen}
+     * @param damage why a later recovery may be hidden, or null
+     */
+    record End(@Nullable ArchiveCertificate tip, boolean hasNamesake, @Nullable String damage) {}
+
+    /** {@code notes} hears of each history that is passed over. */
+    End end(Consumer<String> notes) {
         List<Chain> chains = chains(_ -> true);
         if (!chains.stream().allMatch(chain -> certificates.isInForce(chain.tip))) {
             List<Configuration> proven = chains(certificates::isInForce).stream()
@@ -64,14 +77,51 @@ final class ShardBranches {
                     + ", since keys in force have signed a log that retires those"));
             chains = outdated.isEmpty() ? chains : chains(stands);
         }
-        if (chains.size() < 2) {
-            return chains.isEmpty() ? null : chains.getFirst().tip;
+        return choose(chains, notes);
+    }
+
+    private End choose(List<Chain> chains, Consumer<String> notes) {
+        Recoveries recoveries = certificates.recoveries(catalog, chains.stream().map(this::history).toList());
+        List<RecoveryRecord> rivals = recoveries.unproven().stream().filter(recovery -> !chains.stream()
+                .allMatch(chain -> Recoveries.keeps(recovery, history(chain), chain.tip.through()))).toList();
+        if (chains.size() + rivals.size() < 2) {
+            return new End(chains.isEmpty() ? null : chains.getFirst().tip, false, recoveries.damage());
         }
-        List<Chain> all = chains;
-        HistoryChoice.Chosen<Chain> chosen = choice.among("shard " + certificates.shard,
-                all.stream().map(chain -> branch(chain, all)).toList());
+        HistoryChoice.Chosen<Optional<ArchiveCertificate>> chosen = choice.among("shard " + certificates.shard,
+                Stream.concat(chains.stream().map(chain -> branch(chain, chains)),
+                        rivals.stream()
+                                .map(recovery -> HistoryChoice.Branch.unproven(lastKeptBy(recovery, chains), recovery)))
+                        .toList());
         notes.accept(chosen.note());
-        return chosen.history().tip;
+        return new End(chosen.history().orElse(null), chosen.hasNamesake(), recoveries.damage());
+    }
+
+    /** That of its newest base that can be read. */
+    private RecoveryRecord history(Chain chain) {
+        return histories.computeIfAbsent(chain, _ -> {
+            Base tip = certificates.soundBase(chain.tip);
+            return tip != null
+                    ? tip.history()
+                    : Fetch.patiently(
+                            () -> soundThrough(chain.tip.through()).filter(certificates.chain(chain.tip)::takes)
+                                    .map(certificates::soundBase).filter(Objects::nonNull).map(Base::history)
+                                    .findFirst().orElse(RecoveryRecord.NONE));
+        });
+    }
+
+    private Optional<ArchiveCertificate> lastKeptBy(RecoveryRecord recovery, List<Chain> chains) {
+        List<Chain> holding = chains.stream()
+                .filter(chain -> recovery.from().index() > 0 && chain.holds(recovery.from())).toList();
+        return Fetch.patiently(() -> soundThrough(recovery.from().index()).filter(certificate -> {
+            Base base = certificates.soundBase(certificate);
+            return base != null && Recoveries.keeps(recovery, base.history(), certificate.through())
+                    && holding.stream().allMatch(chain -> chain.holds(base.end()));
+        }).findFirst());
+    }
+
+    /** Newest first. */
+    private Stream<ArchiveCertificate> soundThrough(long index) {
+        return catalog.certificates(certificates.shard, index).map(this::sound).filter(Objects::nonNull);
     }
 
     /**
@@ -89,8 +139,7 @@ final class ShardBranches {
 
     private List<Chain> gather(Predicate<ArchiveCertificate> counted) {
         long certified = choice.live() == null ? 0 : choice.live().archived().getOrDefault(certificates.shard, 0L);
-        Stream<ArchiveCertificate> all = catalog.certificates(certificates.shard, listing.newest())
-                .map(this::sound).filter(Objects::nonNull).filter(counted);
+        Stream<ArchiveCertificate> all = soundThrough(listing.newest()).filter(counted);
         List<Chain> chains = new ArrayList<>();
         (isOneChain ? all.limit(1) : all).forEachOrdered(certificate -> {
             List<Chain> taking = chains.stream().filter(chain -> chain.takes(certificate)).toList();
@@ -109,14 +158,14 @@ final class ShardBranches {
         return Fetch.unlessDamaged(() -> certificates.read(item), _ -> {});
     }
 
-    private HistoryChoice.Branch<Chain> branch(Chain chain, List<Chain> all) {
+    private HistoryChoice.Branch<Optional<ArchiveCertificate>> branch(Chain chain, List<Chain> all) {
         Base base = certificates.soundBase(chain.tip);
         Base.Totals totals = base == null ? Base.Totals.NONE : base.totals();
         LogPosition event = base == null ? null : certificates.lastEvent(base);
         boolean damaged = event == null && (base == null || totals.events() > 0);
         boolean dated = event != null && all.stream().noneMatch(other -> !other.equals(chain) && other.holds(event));
         String summary = dated ? "last event of " + HistoryChoice.time(totals.timeMillis()) : "no event since the fork";
-        return new HistoryChoice.Branch<>(chain, chain.tip.statement().end(),
+        return new HistoryChoice.Branch<>(Optional.of(chain.tip), history(chain), chain.tip.statement().end(),
                 dated ? totals.timeMillis() : HistoryChoice.UNDATED,
                 damaged ? "damaged" : summary + ", " + totals.events() + " in all", !certificates.isInForce(chain.tip),
                 live.contains(chain));

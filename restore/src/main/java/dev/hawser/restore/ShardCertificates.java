@@ -15,8 +15,11 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's certificates and bases, and checks them against an archived directory. */
@@ -48,7 +51,7 @@ final class ShardCertificates {
      */
     @Nullable
     ArchiveCertificate read(ObjectStore.Item item) {
-        return Fetch.<@Nullable ArchiveCertificate>checked(archived.catalog().store(), item, bytes -> {
+        return Fetch.<@Nullable ArchiveCertificate>checked(archived.catalog(), item, bytes -> {
             ArchiveCertificate certificate = WireReader.whole(bytes, ArchiveCertificate::read);
             LogPosition end = certificate.statement().end();
             WireReader.require(certificate.statement().shard() == shard && end.index() == Catalog.through(item)
@@ -62,6 +65,11 @@ final class ShardCertificates {
             }
             return directory.eras().loser(shard, end.term(), end.index()) == null ? certificate : null;
         });
+    }
+
+    Recoveries recoveries(Catalog catalog, List<RecoveryRecord> proven) {
+        return Recoveries.read(catalog, shard, proven,
+                Stream.concat(Stream.of(directory), archived.others().stream()).toList());
     }
 
     boolean isInForce(ArchiveCertificate certificate) {

@@ -42,6 +42,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,16 +73,34 @@ final class OldCluster {
     /** Each event and record is dated a second after the last. */
     private long clock;
 
-    private final Catalog catalog = new Catalog(memory, 0);
+    /** By shard, the history that new entries are made in. */
+    final Map<Integer, RecoveryRecord> histories = new HashMap<>();
+    /** Those that the next recovery knows of. */
+    final List<RecoveryRecord> recoveries = new ArrayList<>();
+    final Catalog catalog = new Catalog(memory, 0);
     private DirectoryPacks packs = new DirectoryPacks(catalog);
     private final NavigableMap<Long, byte[]> deltas = new TreeMap<>();
     private final Map<List<Integer>, Signer> signers = new HashMap<>();
 
     OldCluster() {
         commit(control(Shards.DIRECTORY));
+        raiseLevel(Build.SECOND_LEVEL);
+    }
+
+    void raiseLevel(int level) {
         Id128 id = Id128.random(random);
-        order(id, new Change.RaiseLevel(Build.SECOND_LEVEL,
-                seals(Change.RaiseLevel.digest(cluster, id, Build.SECOND_LEVEL))));
+        order(id, new Change.RaiseLevel(level, seals(Change.RaiseLevel.digest(cluster, id, level))));
+    }
+
+    /** Archives the record of a recovery, in whose history the shard then goes on. */
+    RecoveryRecord recover(int shard, LogPosition from) {
+        RecoveryRecord record = histories.getOrDefault(shard, RecoveryRecord.NONE)
+                .fork(shard, new RecoveryRecord.Fork(Id128.random(random), from), recoveries, NODES)
+                .signed(cluster, 0, authority);
+        catalog.put(record, random);
+        recoveries.add(record);
+        histories.put(shard, record);
+        return record;
     }
 
     static List<NodeSpec> specs(int first, int count) {
@@ -172,7 +191,8 @@ final class OldCluster {
                 founding.withMembers(founding.members().stream()
                         .map(each -> new Configuration.Member(each.node(), 1, KeyRank.of(0, keyEpoch))).toList()),
                 directory.version(), new ElectionCertificate(
-                        new Ballot(shard, 1, false, 1, 1, LogPosition.origin(cluster, shard), new Electorate(0, 0)),
+                        new Ballot(shard, 1, false, 1, 1, LogPosition.origin(cluster, shard), new Electorate(0, 0),
+                                histories.getOrDefault(shard, RecoveryRecord.NONE)),
                         List.of()));
     }
 

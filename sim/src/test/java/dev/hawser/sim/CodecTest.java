@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -110,7 +111,11 @@ class CodecTest {
     void noPrefixOfAnEncodingDecodes(Codec<?> codec) {
         List<?> values = SAMPLES.of(codec.type());
         for (int round = 0; round < 10; round++) {
-            byte[] bytes = codec.encode(dice.pick(values));
+            // A field that a later release added at the end may be left out, and only the envelope's length shows that.
+            byte[] bytes = codec.encode(switch (dice.pick(values)) {
+                case Reply.FeedPage page -> page.in(Anchor.UNKNOWN);
+                case Object other -> other;
+            });
             IntStream.range(0, bytes.length).forEach(end -> assertNull(codec.check(Arrays.copyOf(bytes, end))));
         }
     }

@@ -36,6 +36,7 @@ public record Catalog(ObjectStore store, long era) {
     private static final HexFormat HEX = HexFormat.of();
     private static final String NUMBER = "[0-3][0-9a-f]{15}";
     private static final int DIGITS = 16;
+    private static final int MAX_BYTES = 64 << 20;
     private static final String OF_DIRECTORY = "directory";
     private static final Pattern RECOVERY = Pattern.compile("(" + OF_DIRECTORY + "|[0-9]{1,9})/([0-9a-f]{16})-[^/]*");
 
@@ -58,6 +59,14 @@ public record Catalog(ObjectStore store, long era) {
         if (!all(store).contains(this)) {
             throw StoreException.wrong("listing", "it lacks the genesis, so nothing could be restored");
         }
+    }
+
+    /** The whole of a listed object, unchecked. */
+    public byte[] read(ObjectStore.Item item) {
+        if (item.size() < 0 || item.size() > MAX_BYTES) {
+            throw StoreException.wrong(item.name(), "it is too large");
+        }
+        return store.get(item.name(), 0, (int) item.size());
     }
 
     public void putGenesis(byte[] genesis, RandomGenerator random) {
@@ -112,11 +121,20 @@ public record Catalog(ObjectStore store, long era) {
 
     /** By first index. They may overlap. */
     public List<Part> directory() {
+        return directoryFrom("").toList();
+    }
+
+    /** Those that go past an index, but for a long one that begins well before it. Pages are fetched as they are needed. */
+    public Stream<Part> directoryAfter(long index) {
+        return directoryFrom(directoryFolder() + HEX.toHexDigits(Math.max(0, index - DirectoryPacks.PACK_INDEXES)))
+                .filter(part -> part.last() > index);
+    }
+
+    private Stream<Part> directoryFrom(String name) {
         String folder = directoryFolder();
-        return store.listAll(folder, "").stream()
+        return store.stream(folder, name)
                 .filter(item -> item.name().matches(folder + NUMBER + "-" + NUMBER + "-[^/]*"))
-                .map(item -> new Part(item, number(item, folder.length()), number(item, folder.length() + DIGITS + 1)))
-                .toList();
+                .map(item -> new Part(item, number(item, folder.length()), number(item, folder.length() + DIGITS + 1)));
     }
 
     private String directoryFolder() {

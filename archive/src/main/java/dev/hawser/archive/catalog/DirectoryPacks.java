@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * deltas make the same objects. Not thread-safe.
  */
 public final class DirectoryPacks {
-    private static final int PACK_INDEXES = 256;
+    static final int PACK_INDEXES = 256;
     private static final int PACK_BYTES = 4 << 20;
 
     private final Catalog catalog;

@@ -13,8 +13,6 @@ import java.util.stream.Stream;
  * @param history the {@linkplain RecoveryRecord#name name} of the history that it begins
  */
 public record RecoveryItem(ObjectStore.Item item, int shard, String history) {
-    private static final int MAX_BYTES = 1 << 20;
-
     /** Whether this is the record of a history, or one that this history has replaced. */
     public boolean isKnownTo(RecoveryRecord other) {
         return Stream.concat(other.forks().stream().map(RecoveryRecord.Fork::id), other.abandoned().stream())
@@ -22,10 +20,9 @@ public record RecoveryItem(ObjectStore.Item item, int shard, String history) {
     }
 
     /** Throws {@link StoreException} unless it is what its name says. The signature is for the caller to check. */
-    public RecoveryRecord read(ObjectStore store) {
+    public RecoveryRecord read(Catalog catalog) {
         try {
-            WireReader.require(item.size() >= 0 && item.size() <= MAX_BYTES, "it is too large");
-            byte[] bytes = store.get(item.name(), 0, (int) item.size());
+            byte[] bytes = catalog.read(item);
             RecoveryRecord record = WireReader.whole(bytes, RecoveryRecord::read);
             WireReader.require(record.shard() == shard && RecoveryRecord.name(record.id()).equals(history)
                     && Catalog.mark(bytes).equals(Catalog.mark(item)), "it is not the recovery that its name says");

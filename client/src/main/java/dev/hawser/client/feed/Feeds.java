@@ -219,7 +219,8 @@ public final class Feeds {
     }
 
     /**
-     * For a cursor that gets {@code LOST_IN_RESTORE}: one that goes on from where the restore cut each shard. Its reader
+     * For a cursor that gets {@code LOST_IN_RESTORE}: one that goes on from where a restore or a recovery cut each shard, or from a
+     * shard's start if the reader may have parted from it earlier. It skips no event. Its reader
      * may have seen events that are gone. Any other cursor comes back as it is.
      */
     public String acceptLoss(FeedScope scope, String cursor) {

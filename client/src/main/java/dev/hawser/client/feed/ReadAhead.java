@@ -155,7 +155,8 @@ public final class ReadAhead {
             to++;
         }
         return new Reply.FeedPage(events.subList(from, to),
-                to == events.size() ? page.through() : source.position(events.get(to - 1)), true, page.anchors());
+                to == events.size() ? page.through() : source.position(events.get(to - 1)), true, page.anchors(),
+                page.history());
     }
 
     private void forget(Source source) {

@@ -7,7 +7,7 @@ import dev.hawser.client.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Moves a cursor back to the cut in each shard where a restore lost its place, and leaves it in the others. */
+/** Moves a cursor back to the cut in each shard where a restore or a recovery lost its place, and leaves it in the others. */
 record Rewind(FeedShards shards, Cursor cursor, Scheduler scheduler) {
     CompletableFuture<String> run() {
         return from(0).thenApply(done -> cursor.text());

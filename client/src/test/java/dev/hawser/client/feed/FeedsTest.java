@@ -295,6 +295,11 @@ class FeedsTest {
         Cursor cursor = Cursor.start(new Cursor.Feed("c", null, null), 4096);
         IntStream.range(0, 4096).forEach(slot -> cursor.moveTo(Cursor.Place.after(slot, new Anchor(8L << 30, -1))));
         assertTrue(cursor.text().length() < 56 << 10);
+        IntStream.range(0, 4096)
+                .forEach(slot -> cursor.moveTo(Cursor.Place.after(slot, new Anchor(8L << 30, -1, -slot % 100))));
+        assertTrue(cursor.text().length() < 60 << 10);
+        Cursor read = Cursor.decode(cursor.text(), cursor.feed());
+        IntStream.range(0, 4096).forEach(slot -> assertEquals(cursor.place(slot), read.place(slot)));
     }
 
     private static void assertBadToken(Feeds feeds, FeedScope scope, String cursor) {

@@ -263,7 +263,7 @@ public final class Pages {
         List<Anchor> anchors = new ArrayList<>(page.anchors());
         anchors.removeIf(anchor -> anchor.index() > end);
         addAnchor(anchors, shard, end);
-        return new Reply.FeedPage(page.events(), end, false, anchors);
+        return new Reply.FeedPage(page.events(), end, false, anchors, page.history());
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */

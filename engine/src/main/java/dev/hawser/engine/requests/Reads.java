@@ -4,6 +4,7 @@ import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Counters;
@@ -42,7 +43,8 @@ final class Reads {
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
     void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
-        Function<History, @Nullable Reply> page = history -> pages(history).read(shard.id, read, tenant, own, pending);
+        Function<History, @Nullable Reply> page = history -> unlessDenied(shard, pending,
+                pages(history).read(shard.id, read, tenant, own, pending));
         Runnable serve = () -> offload(shard, pending,
                 history -> pages(history).isScan(shard.id, read, tenant)
                         ? scanLater(shard, pending, page)
@@ -63,12 +65,22 @@ final class Reads {
         Pages recent = new Pages(loop, loop.store.inMemory(), loop.store.trims());
         try {
             if (hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
-                return recent.read(shard.id, read, tenant, token, pending);
+                return unlessDenied(shard, pending, recent.read(shard.id, read, tenant, token, pending));
             }
         } catch (NotInMemoryException older) {
             // The same read begins again, where it may wait.
         }
         otherwise.run();
+        return null;
+    }
+
+    /** A token is called bad only after a majority has confirmed this log, since it may be this replica whose history was given up. */
+    private @Nullable Reply unlessDenied(HostedShard shard, PendingRead pending, Reply reply) {
+        if (!Pages.BAD_TOKEN.equals(reply)) {
+            return reply;
+        }
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> pending.answer(reply),
+                shard::refusal));
         return null;
     }
 
@@ -136,17 +148,28 @@ final class Reads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after, boolean proven) {
+        Lineage lineage = new Lineage(loop.directory.eras(), read.shard.id,
+                read.shard.replica.log().committedHistory().forks());
+        // A node of an earlier release would refuse a cursor that names one.
+        int name = loop.directory.level() >= Build.FOURTH_LEVEL ? lineage.name() : Anchor.UNKNOWN;
         inTurn(read.shard, read.pending, history -> {
             Pages pages = pages(history);
             Anchor seen = read.feed.seen();
-            Reply.Failure lost = LostInRestore.of(loop.directory.eras(), read.shard.id, seen);
-            if ((lost != null && seen.fingerprint() == Anchor.UNKNOWN) || !pages.holds(read.shard, seen)) {
+            boolean held = pages.holds(read.shard, seen);
+            if (!held && !proven) {
+                // It may be this replica whose history was given up.
+                loop.post(() -> prove(read, () -> scan(read, after, true)));
+                return null;
+            }
+            Reply.Failure lost = held && seen.fingerprint() != Anchor.UNKNOWN ? null : lineage.lossOf(seen);
+            if (lost != null || !held) {
                 return Objects.requireNonNullElse(lost, Pages.OTHER_HISTORY);
             }
             Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
-            if (!(reply instanceof Reply.FeedPage page)) {
+            if (!(reply instanceof Reply.FeedPage unnamed)) {
                 return reply;
             }
+            Reply.FeedPage page = unnamed.in(name);
             if (!page.events().isEmpty() || page.more() || proven) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);
                 return pages.endAtEvents(read.feed, page);

@@ -291,7 +291,7 @@ public final class RequestHandler {
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
             return Pages.BAD_TOKEN;
         }
-        Reply.Failure lost = token == null ? null : LostInRestore.of(directory.eras(), token);
+        Reply.Failure lost = token == null ? null : Lineage.lossOf(directory.eras(), token);
         if (lost != null) {
             return lost;
         }

@@ -5,7 +5,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.RecoveryItem;
-import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.history.ArchiveHealth;
@@ -55,14 +54,14 @@ final class RecoveryArchiveOperations {
 
     private static byte[] read(Catalog catalog, List<Integer> shards) {
         return new WireWriter().list(catalog.recoveries().stream().filter(item -> shards.contains(item.shard()))
-                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, item -> unlessDamaged(item, catalog.store())))
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, item -> unlessDamaged(item, catalog)))
                 .flatMap(Optional::stream).distinct().toList(), RecoveryRecord::write).toBytes();
     }
 
     /** Damage to an old record must not stand in the way of a recovery. A restore reports it. */
-    private static Optional<RecoveryRecord> unlessDamaged(RecoveryItem item, ObjectStore store) {
+    private static Optional<RecoveryRecord> unlessDamaged(RecoveryItem item, Catalog catalog) {
         try {
-            return Optional.of(item.read(store));
+            return Optional.of(item.read(catalog));
         } catch (StoreException failure) {
             if (ArchiveHealth.isOutage(failure)) {
                 throw failure;

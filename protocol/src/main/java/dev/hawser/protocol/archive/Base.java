@@ -5,8 +5,10 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -41,6 +43,11 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
     /** The objects that a replica needs in order to check versions without the archive. */
     public List<PageRef> kept() {
         return heads.stream().flatMap(table -> table.kept().stream()).toList();
+    }
+
+    /** The history that its last entry was made in. */
+    public RecoveryRecord history() {
+        return ((ControlEntry) control.body()).history();
     }
 
     public Hash digest() {

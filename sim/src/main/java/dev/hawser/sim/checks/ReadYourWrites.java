@@ -148,7 +148,7 @@ final class ReadYourWrites extends Check {
     private boolean holds(int shard, Anchor seen, long through) {
         return seen.index() <= through && (seen.fingerprint() == Anchor.UNKNOWN
                 ? history.directory().eras().all().stream().allMatch(era -> seen.index() <= era.cut(shard).index())
-                : seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
+                : seen.matches(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
     }
 
     private boolean isLost(Token token) {

@@ -79,8 +79,11 @@ class TrimmingTest {
             Anchor end = all.anchorAt(all.through());
             for (Machine each : members(s)) {
                 for (int waitMillis : new int[]{0, 100}) {
-                    assertEquals(new Reply.FeedPage(List.of(), end.index(), false, List.of(end)), s.ask(each,
-                            new Request.Feed(s.key, Stage.TENANT, null, 0, end.index(), 100, waitMillis, end)));
+                    assertEquals(
+                            new Reply.FeedPage(List.of(), end.index(), false, List.of(end.in(Anchor.UNKNOWN)),
+                                    end.history()),
+                            s.ask(each,
+                                    new Request.Feed(s.key, Stage.TENANT, null, 0, end.index(), 100, waitMillis, end)));
                 }
             }
         });

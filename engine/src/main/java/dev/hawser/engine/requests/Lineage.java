@@ -1,0 +1,75 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.topology.Era;
+import dev.hawser.directory.topology.Eras;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The restores and recoveries that a shard's log has been through. A cursor carries a short name for those that it was read after, so a
+ * later replica can tell how much of the reader's log it has kept.
+ */
+record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
+    /** For {@link Anchor#history}. */
+    int name() {
+        return name(eras.all().size(), forks.size());
+    }
+
+    /** Of the history after so many restores and recoveries. An era's term and a recovery's id are both random. */
+    private int name(int restores, int recoveries) {
+        int mixed = Long.hashCode((restores == 0 ? 0 : eras.all().get(restores - 1).term())
+                ^ (recoveries == 0 ? 0 : forks.get(recoveries - 1).id().high()));
+        return mixed == Anchor.UNKNOWN ? 1 : mixed;
+    }
+
+    /**
+     * The refusal for a cursor that the log does not hold, or that has no hash to show it. Null if no restore or recovery explains that.
+     * A cursor of an unknown history may have parted from this one anywhere, so its reader is sure to share only the start.
+     */
+    Reply.@Nullable Failure lossOf(Anchor seen) {
+        for (int restores = 0; restores <= eras.all().size(); restores++) {
+            for (int recoveries = 0; recoveries <= forks.size(); recoveries++) {
+                if (name(restores, recoveries) == seen.history()) {
+                    long kept = keptSince(restores, recoveries);
+                    return forks.stream().skip(recoveries).allMatch(RecoveryRecord.Fork::exact)
+                            ? loss(seen, kept, kept)
+                            : loss(seen, 0, 0);
+                }
+            }
+        }
+        return loss(seen, seen.history() == Anchor.UNKNOWN ? keptSince(0, 0) : 0, 0);
+    }
+
+    private long keptSince(int restores, int recoveries) {
+        return LongStream.concat(eras.all().stream().skip(restores).mapToLong(era -> era.cut(shard).index()),
+                forks.stream().skip(recoveries).mapToLong(fork -> fork.from().index())).min().orElse(Long.MAX_VALUE);
+    }
+
+    private Reply.@Nullable Failure loss(Anchor seen, long kept, long shared) {
+        return seen.index() <= kept
+                ? null
+                : new Reply.Failure(ErrorCode.LOST_IN_RESTORE,
+                        "the cursor is past entries that a restore or a recovery lost: "
+                                + (shared == 0
+                                        ? "shard " + shard + " must be read again from its start"
+                                        : "shard " + shard + " was kept through entry " + shared)
+                                + "; its reader may have seen events that are gone, and can go on by accepting that loss",
+                        0, shared);
+    }
+
+    /** A token has its term, so the directory alone can tell whether a restore lost it, whichever shard it is of. Null if none did. */
+    static Reply.@Nullable Failure lossOf(Eras eras, Token token) {
+        Era.Cut cut = eras.loser(token.shard(), token.position().term(), token.position().index());
+        return cut == null
+                ? null
+                : new Reply.Failure(ErrorCode.LOST_IN_RESTORE, "the token names an entry that a restore lost: shard "
+                        + token.shard() + " was kept through entry " + cut.index()
+                        + "; append its events again, with the same ids", 0, cut.index());
+    }
+}
