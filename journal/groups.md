@@ -78,6 +78,7 @@ fenced. It can call a batch saved that comes again, if a late try at an earlier 
 
 A verdict no longer needs any shard but the position's, so the refusals that [two](bugs/verdict-on-a-ticket-changes.md) [fixes](bugs/fenced-for-a-shard-taken-over.md) had added are gone.
 Two random tests keep a batch only if it is not fenced, through lost replies, late writes, late tries and a shard that is down, and require each event exactly once.
+So did one run of a minute on three nodes, one of them of `dd38d47e`, with a Java worker of each release and three HTTP workers that chose a node at random and dropped a third of its replies. All 3,816 events were kept once, through 11 fences.
 
 ## Small faults of stopping and starting
 

@@ -213,6 +213,15 @@ class TicketTest extends GroupFixture {
     }
 
     @Test
+    void aTicketThatAnEarlierReleaseIssuedNumbersItsBatchAndIsWrittenAlike() {
+        String issued = "LnVmZ1V9adEBK0FnQUFEbmlGUFRJQUFBN3FQelN5QUFBQURoQktIc1FFcHIydzlUV3NsQzQBEAIAAAGi9oIsQgAAAaL2"
+                + "gitvAS51ZmdVfWnRAQAAAaL2giw1AA";
+        Ticket ticket = Ticket.parse(issued, 8);
+        assertEquals(List.of(1L, 2, true), List.of(ticket.wroteAt(), ticket.events(), ticket.unsaved()));
+        assertEquals(issued, ticket.text());
+    }
+
+    @Test
     void aBatchThatWasSavedByLeavingIsNotFenced() {
         appendEverywhere();
         Step holding = step(GROUP, null);
