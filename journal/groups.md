@@ -46,7 +46,8 @@ Each worker that got such an event was replaced before it could save, and then r
 | The replaced worker waits longer before it takes over | After a long pause it would not replace a worker that is really dead. |
 | **Ask for twice the lost batch's time, until the group has saved past its oldest event** | After a pause the others are past it already, so nothing changes. Otherwise the oldest event is passed, or the patience stays. |
 
-With two workers, an event of 15 s and a patience of 4, it is handled at most three times (`WorkerTest.anEventThatTakesLongerThanThePatienceIsGotPast`).
+On a simulated clock, two workers with a patience of 4 s had 300 s for one shard's 40 events of 7 s each. Without this they handled 48 and saved none. With it they handled 42 and saved all.
+The first test of it passed without the fix, because with equal times a save can tie with the next takeover.
 A ticket has no room for this state once the group has 255 members, and a node of `dd38d47e` drops it.
 
 ## Was my batch saved?

@@ -151,30 +151,29 @@ class WorkerTest extends GroupFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void anEventThatTakesLongerThanThePatienceIsGotPast(boolean byTicket, boolean oneShard) {
+    @CsvSource({"2, false, true", "2, true, true", "3, false, false", "3, true, false"})
+    void anEventThatTakesLongerThanThePatienceIsGotPast(int count, boolean byTicket, boolean oneShard) {
         Group group = oneShard ? GROUP.withScope(FeedScope.ofStream("acme", "s")) : GROUP;
-        Worker[] workers = {feeds.worker(group, () -> now).start(), feeds.worker(group, () -> now).start()};
-        run(2, List.of(workers));
+        List<Worker> workers = IntStream.range(0, count).mapToObj(i -> feeds.worker(group, () -> now).start()).toList();
         StoredEvent slow = shards.append("acme", "s", 1).get(0);
-        String[] tickets = {workers[0].ticket(), workers[1].ticket()};
-        long[] busyUntil = new long[2];
+        String[] tickets = workers.stream().map(Worker::ticket).toArray(String[]::new);
+        long[] busyUntil = new long[count];
         int tries = 0;
         for (int tick = 0; tick < 480; tick++, now += 250) {
             shards.append("acme", "quick" + tick % 20, 1);
-            for (int i = 0; i < 2; i++) {
+            for (int i = 0; i < count; i++) {
                 if (now >= busyUntil[i]) {
-                    Worker worker = byTicket ? feeds.worker(group, () -> now).resume(tickets[i]) : workers[i];
+                    Worker worker = byTicket ? feeds.worker(group, () -> now).resume(tickets[i]) : workers.get(i);
                     if (worker.next(Duration.ZERO).events().contains(slow)) {
-                        busyUntil[i] = now + 15_000;
-                        tries++;
+                        // Each try takes a little longer, or it could end at the very moment of the next takeover.
+                        busyUntil[i] = now + 15_000 + 1000L * tries++;
                     }
                     tickets[i] = worker.ticket();
                 }
             }
         }
         assertFalse(unsaved(group).contains(slow));
-        assertTrue(tries <= 3, tries + " tries");
+        assertTrue(tries <= count + 1, tries + " tries");
         assertEquals(Set.of(4000), patiences());
     }
 
