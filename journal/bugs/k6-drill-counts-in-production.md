@@ -21,7 +21,7 @@ Earlier verifiers and clients follow both steps as before.
 
 **Cost.** A restore raises the authority's epoch by two.
 
-**What stays.** A root from before the drill takes its proofs and its handover, since it must take those of a real restore (`DrillTest.aRootFromBeforeItRefusesItsProofs`, expected to fail).
+**What stays.** A root from before the drill takes its proofs and its handover, since it must take those of a real restore ([`--drill`](../drills.md) later ended that).
 A profile that names no authority's key, as those of 0.1.0 and a new cluster's admin profile, takes any era's routes at first. `trust refresh` ends that.
 
 **Not real.** That a warrant never expires: it names a number that the node drew in the last minute (`WarrantTest.itEndsWithItsChallengeAndCannotBeGivenAnother`).

@@ -87,7 +87,7 @@ class OldCopiesTest {
         });
     }
 
-    /** Until then it is a cluster of its own, which no rule can prevent: that is a known bug. */
+    /** Until then it is a cluster of its own, which no rule can prevent. Only a caller with files from before the growth believes it. */
     @Test
     void aCopyThatHasGoneOnAloneStopsOnceItHearsItsPeers() {
         Stage.play(Shape.plain(5, 1, 1), s -> {
