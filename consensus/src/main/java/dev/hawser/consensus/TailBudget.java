@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 
@@ -92,7 +93,17 @@ public final class TailBudget {
         if (account.used >= ration) {
             onExhausted.accept(sender);
         }
-        return isNext(replica, sender, account.waiters) && pressure < ration;
+        return isNext(replica, sender, account.waiters) && (pressure < ration || mayOverdraw(replica, account));
+    }
+
+    /**
+     * Shards that had their turns before a lower one was elected may have used up the ration, and other members may have chosen
+     * other ones. Once the turns have settled, the lowest gets the room to finish, or none of them ever would.
+     */
+    private boolean mayOverdraw(Replica replica, Account account) {
+        long waited = replica.host.now() - Objects.requireNonNull(account.waiters.get(replica.shard)).since;
+        return account.waiters.size() > 1 && waited >= replica.host.timing().patience()
+                && account.used < ration * 3 / 2 && used < RATIONS * ration;
     }
 
     /**
