@@ -22,6 +22,8 @@ final class Candidate {
     private final Map<Integer, Vote> votes = new TreeMap<>();
     /** For each member that has refused its vote, whom it has voted for, or 0. */
     private final Map<Integer, Integer> refusals = new TreeMap<>();
+    /** Those whose pre-votes showed that their votes count in no majority. One that is catching up is slow to send it. */
+    private List<Integer> uncounted = List.of();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
     /** The {@linkplain Host#recoveryTerm term} that it asks for, once pre-votes have shown that this is a recovery. */
@@ -71,6 +73,7 @@ final class Candidate {
             // Not before, since a heartbeat can overtake the resignation that names this replica.
             cause = follower.electionTimer.cause();
             host.elections().began(replica.shard, cause, replica.leader());
+            uncounted = votes.keySet().stream().filter(node -> !hasVoteThatCounts(node)).toList();
             ballot = ballot.asBinding();
             votes.clear();
             Roles.wonPreVotes(replica, proof, this);
@@ -105,7 +108,8 @@ final class Candidate {
             return false;
         }
         Peers peers = host.peers();
-        IntPredicate undecided = node -> !votes.containsKey(node) && !refusals.containsKey(node) && peers.healthy(node);
+        IntPredicate undecided = node -> !votes.containsKey(node) && !refusals.containsKey(node) && peers.healthy(node)
+                && !uncounted.contains(node);
         return !replica.electionQuorum().isMajority(undecided.or(this::hasVoteThatCounts))
                 && refusals.values().stream().filter(rival -> rival != 0 && peers.healthy(rival)).noneMatch(
                         rival -> replica.electionQuorum()
