@@ -69,6 +69,7 @@ final class NodeChannel implements NodeConnection.Listener {
     final AppendBacklog appends;
     final HedgeBudget appendHedges;
     final HedgeBudget readHedges;
+    final Distance distance;
     private final Dialler dialler;
     private final Passes passes;
     private final LastAnswer lastAnswer;
@@ -112,6 +113,7 @@ final class NodeChannel implements NodeConnection.Listener {
         appends = new AppendBacklog(redialAt);
         appendHedges = new HedgeBudget(redialAt);
         readHedges = new HedgeBudget(redialAt);
+        distance = new Distance(redialAt);
     }
 
     int node() {
@@ -245,6 +247,13 @@ final class NodeChannel implements NodeConnection.Listener {
         return Math.min(1, Math.max(LEAST_SHARE, ratio * ratio));
     }
 
+    /** How long a short read is likely to take here, or {@link Long#MAX_VALUE} if the node is failing or behind. */
+    long likelyReadNanos(long now) {
+        return trouble != null || readBacklog() == Integer.MAX_VALUE
+                ? Long.MAX_VALUE
+                : Math.max(usualReadNanos, distance.nanos(now));
+    }
+
     /** How poor a choice the node is for a read; 0 is best. */
     private int readBacklog() {
         return overdueRead != 0 && io.nanos() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
@@ -314,8 +323,13 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         PendingCall call = take(id);
         if (call != null) {
-            if (equals(call.active) && reply instanceof Reply.Page && Hedges.isShortTokenRead(call)) {
-                readTook(io.nanos() - call.sentAt);
+            boolean read = reply instanceof Reply.Page && Hedges.isShortTokenRead(call);
+            if (equals(call.active) && (read || call.probe)) {
+                long now = io.nanos();
+                distance.answered(now - call.sentAt, now);
+                if (read) {
+                    readTook(now - call.sentAt);
+                }
             }
             observer.replied(this, Objects.requireNonNull(connection).oldest(), call, reply);
         }

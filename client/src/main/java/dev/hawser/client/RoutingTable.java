@@ -29,6 +29,8 @@ final class RoutingTable {
     /** Of a node's shards, how many with different members may be asked about it besides the directory. */
     private static final int MAX_WITNESS_SHARDS = 3;
     private static final int QUICK_ATTEMPTS = 3;
+    /** More than the round trip between the zones of one region. */
+    private static final long NEAR_NANOS = 5_000_000;
 
     final Detours detours;
     final Leaders leaders;
@@ -208,6 +210,10 @@ final class RoutingTable {
     /** The candidate for a call that comes after {@code node}, or 0 if there are none. */
     int after(PendingCall call, int node) {
         List<Integer> candidates = candidates(call);
+        if (Hedges.isShortTokenRead(call) && call.attempts == 1) {
+            List<Integer> near = near(candidates.stream().filter(other -> other != node).toList());
+            candidates = candidates.stream().filter(other -> other == node || near.contains(other)).toList();
+        }
         return candidates.isEmpty() ? 0 : candidates.get((candidates.indexOf(node) + 1) % candidates.size());
     }
 
@@ -241,7 +247,7 @@ final class RoutingTable {
         // Members are listed in the order in which they succeed a leader.
         int start = call.lastNode != 0
                 ? candidates.indexOf(call.lastNode) + 1
-                : call.isAppend() || count == 0 ? 0 : lessBusyOfTwo(candidates);
+                : call.isAppend() || count == 0 ? 0 : candidates.indexOf(lessBusyOfTwo(near(candidates)));
         boolean anyNodeWillDo = call.shard == PendingCall.NO_SHARD && call.attempts + call.leaseTries < QUICK_ATTEMPTS;
         for (int i = anyNodeWillDo ? 0 : count; i < 2 * count; i++) {
             NodeChannel next = channels.get(candidates.get((start + i) % count).intValue());
@@ -265,16 +271,33 @@ final class RoutingTable {
         return null;
     }
 
-    /** A place in the list at random, but a node that is slow to answer reads gets few. */
+    /** The usable nodes, but for those that are so far away that another is likely to answer well before them. */
+    private List<Integer> near(List<Integer> candidates) {
+        long now = io.nanos();
+        long soonest = Long.MAX_VALUE;
+        for (int node : candidates) {
+            NodeChannel channel = channels.get(node);
+            soonest = channel == null ? soonest : Math.min(soonest, channel.likelyReadNanos(now));
+        }
+        List<Integer> near = new ArrayList<>(candidates.size());
+        for (Integer node : candidates) {
+            NodeChannel channel = channels.get(node.intValue());
+            if (channel != null && channel.distance.nanos(now) - NEAR_NANOS <= soonest && channel.usable()) {
+                near.add(node);
+            }
+        }
+        return near.isEmpty() ? candidates : near;
+    }
+
+    /** One of the nodes at random, but one that is slow to answer reads gets few. */
     private int lessBusyOfTwo(List<Integer> candidates) {
         int count = candidates.size();
         int first = io.random().nextInt(count);
         int second = count == 1 ? first : (first + io.random().nextInt(1, count)) % count;
         NodeChannel one = channels.get(candidates.get(first).intValue());
         NodeChannel other = channels.get(candidates.get(second).intValue());
-        return one == null || other == null || io.random().nextDouble() < one.shareOfReadsBeside(other)
-                ? first
-                : second;
+        boolean stays = one == null || other == null || io.random().nextDouble() < one.shareOfReadsBeside(other);
+        return candidates.get(stays ? first : second);
     }
 
     private int favourite(PendingCall call) {
@@ -287,7 +310,7 @@ final class RoutingTable {
         }
         // A feed's shards lie mixed in each node's log, so every node that serves some reads them all from its disk.
         return call.lastNode == 0 && call.request instanceof Request.Feed feed && feed.waitMillis() <= 1
-                ? candidates(call).stream().max(Comparator.comparingInt(node -> node * taste)).orElse(0)
+                ? near(candidates(call)).stream().max(Comparator.comparingInt(node -> node * taste)).orElse(0)
                 : 0;
     }
 

@@ -61,6 +61,8 @@ final class MockCluster implements AutoCloseable {
     volatile Script script = (node, request) -> null;
     /** How long a script's refusal takes. */
     volatile long refusalMillis;
+    /** How long all the answers of these nodes take. */
+    volatile Map<Integer, Long> distanceMillis = Map.of();
     volatile int leader = 1;
     volatile long routesVersion = 1;
     volatile List<Integer> members = List.of(1, 2, 3);
@@ -89,6 +91,9 @@ final class MockCluster implements AutoCloseable {
                     unanswered.add(() -> replyTo.accept(answer(id, request)));
                 } else if (reply instanceof Reply.Failure && refusalMillis > 0) {
                     var unused = loop.schedule(() -> replyTo.accept(reply), refusalMillis, TimeUnit.MILLISECONDS);
+                } else if (distanceMillis.containsKey(id)) {
+                    var unused = loop.schedule(() -> replyTo.accept(answer(id, request)), distanceMillis.get(id),
+                            TimeUnit.MILLISECONDS);
                 } else {
                     replyTo.accept(reply != null ? reply : answer(id, request));
                 }
