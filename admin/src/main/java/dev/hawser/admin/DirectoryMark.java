@@ -1,5 +1,6 @@
 package dev.hawser.admin;
 
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
@@ -8,14 +9,14 @@ import dev.hawser.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the directory in a few bytes, by which copies are compared without fetching them. */
-public record DirectoryMark(int node, long version, int tenants, Hash topology) {
+public record DirectoryMark(int node, long version, int tenants, Hash topology, LeaderZones leaderZones) {
     private record Digested(Topology topology, Hash digest) {}
 
     /** A command that waits asks for the same mark again and again, and 600 nodes make half a megabyte. */
     private static volatile @Nullable Digested last;
 
     public static DirectoryMark of(int node, DirectoryView view) {
-        return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()));
+        return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()), view.leaderZones());
     }
 
     boolean describes(DirectoryView view) {
@@ -36,9 +37,11 @@ public record DirectoryMark(int node, long version, int tenants, Hash topology) 
 
     public void write(WireWriter out) {
         topology.write(out.number(node).number(version).number(tenants));
+        leaderZones.write(out);
     }
 
     static DirectoryMark read(WireReader in) {
-        return new DirectoryMark(in.smallNumber(), in.number(), in.smallNumber(), Hash.read(in));
+        return new DirectoryMark(in.smallNumber(), in.number(), in.smallNumber(), Hash.read(in),
+                DirectoryView.readZones(in));
     }
 }

@@ -119,7 +119,8 @@ public record DirectoryPoll(AdminClient calls) {
         OptionalInt deciding = IntStream.range(0, nodes.size()).filter(at -> quorum.isAmong(nodes.subList(0, at + 1)))
                 .findFirst();
         DirectoryMark reached = same.get(deciding.orElse(Math.min(1, same.size() - 1)));
-        return new Result(new DirectoryView(reached.version(), reached.tenants(), view.topology()),
+        return new Result(
+                new DirectoryView(reached.version(), reached.tenants(), view.topology(), reached.leaderZones()),
                 deciding.isPresent(), nodes, answering);
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.cli.admin.ArchiveSet;
 import dev.hawser.cli.admin.ArchiveStatusCommand;
 import dev.hawser.cli.admin.ArchiveVerify;
 import dev.hawser.cli.admin.Audit;
+import dev.hawser.cli.admin.ClusterPreferLeaders;
 import dev.hawser.cli.admin.ClusterRestore;
 import dev.hawser.cli.admin.ClusterUpgrade;
 import dev.hawser.cli.admin.CredentialCreate;
@@ -65,7 +66,7 @@ public final class Commands {
 
     static final Map<String, String> NOUNS = Map.of(
             "cluster",
-            "Run a cluster on this machine, prepare one for real machines, restore one, or finish an upgrade.",
+            "Run a cluster on this machine, prepare one for real machines, place its leaders, restore it, or finish an upgrade.",
             "node", "Run a node, or change the cluster's membership.",
             "stream", "Look at a tenant's streams.",
             "position", "List, reset or delete a tenant's named positions and groups.",
@@ -87,6 +88,7 @@ public final class Commands {
         routes.add(new Route("cluster start", ClusterStartCommand.class));
         routes.add(new Route("cluster restart", ClusterRestartCommand.class));
         routes.add(new Route("cluster init", ClusterInitCommand.class));
+        routes.add(new Route("cluster prefer-leaders", ClusterPreferLeaders.class));
         routes.add(new Route("cluster upgrade", ClusterUpgrade.class));
         routes.add(new Route("cluster restore", ClusterRestore.class));
         routes.add(new Route("node run", NodeRunCommand.class));

@@ -24,6 +24,7 @@ final class ElectionTimer {
 
     private final Replica replica;
     private final Host host;
+    private final long beganAt;
 
     private @Nullable Candidate campaign;
     private long heardAt;
@@ -49,7 +50,8 @@ final class ElectionTimer {
         this.replica = replica;
         this.campaign = campaign;
         host = replica.host;
-        heardAt = host.now();
+        beganAt = host.now();
+        heardAt = beganAt;
         if (replica.term() > 0) {
             // An election may be under way, and its winner not yet in anyone's heartbeat.
             long wait = Math.max(host.timing().failure(), round());
@@ -64,8 +66,10 @@ final class ElectionTimer {
         if (resigned && (host.now() - resignedAt < host.timing().patience() || !peers.leads(leader, replica.shard))) {
             return false;
         }
+        // A slow leader's resignation waits behind its entries, so those are no sign that it still leads.
+        long signAt = peers.isSlow(leader) ? beganAt : heardAt;
         return leader != 0 && leader != host.self() && !dismissed && peers.healthy(leader)
-                && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
+                && (host.now() - signAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
 
     /**
@@ -97,6 +101,10 @@ final class ElectionTimer {
 
     void dismissLeader() {
         dismissed = true;
+    }
+
+    boolean hasResigned() {
+        return resigned;
     }
 
     void leaderResigned(int successor) {

@@ -29,6 +29,9 @@ public interface Elections {
 
     void won(Cause cause);
 
+    /** Whether every node of the cluster knows a sealed resignation. */
+    boolean sealsResignations();
+
     /** This node has stopped leading, with no successor: it has lost its majority, or is itself down. */
     void resigned(int shard, boolean lostMajority);
 }

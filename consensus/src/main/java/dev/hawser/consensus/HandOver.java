@@ -74,7 +74,11 @@ public final class HandOver {
             return;
         }
         if (urgent) {
-            leader.resign(successor);
+            // A leader whose vote is needed would refuse it to a shorter log, and be elected again.
+            if (replica.isMajority(node -> node != host.self() && host.peers().healthy(node))
+                    || host.now() - triedAt > 2 * host.timing().patience()) {
+                leader.resign(successor);
+            }
             return;
         }
         Configuration configuration = replica.log.configuration();

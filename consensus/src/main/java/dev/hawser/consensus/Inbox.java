@@ -27,6 +27,7 @@ final class Inbox {
                     follower -> follower.onCopy(from, copy.run()));
             case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
                     follower -> follower.onResign(resign));
+            case Message.SealedResign resign -> Resignations.onSealed(replica, from.node(), resign);
             case Message.PassOver passOver -> fromLeader(replica, from.node(), passOver.term(), _ -> {
                 replica.incarnationState().standAside();
                 return null;

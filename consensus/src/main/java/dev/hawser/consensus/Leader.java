@@ -313,9 +313,8 @@ final class Leader implements Role {
     }
 
     void resign(int next) {
-        Message.Resign resign = new Message.Resign(replica.shard, replica.term(), next);
         successor = 0;
-        replica.broadcast(resign);
+        Resignations.send(replica, next);
         Roles.withdrew(replica);
     }
 

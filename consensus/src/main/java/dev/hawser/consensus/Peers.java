@@ -11,6 +11,9 @@ public interface Peers {
     /** Not down: reachable, with a working disk and event loop. */
     boolean healthy(int node);
 
+    /** Whether the node says that it is slow. Its frames may then come seconds after its heartbeats. */
+    boolean isSlow(int node);
+
     /** Whether the node has been silent for half as long as it is waited for. */
     boolean isLate(int node);
 

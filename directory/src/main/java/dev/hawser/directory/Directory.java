@@ -15,6 +15,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Eras;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.directory.topology.Overlay;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Proofs;
@@ -267,6 +268,10 @@ public final class Directory implements Membership {
     /** Null until an order has named one. */
     public @Nullable ArchiveLocation archive() {
         return stateMachine.archive();
+    }
+
+    public LeaderZones leaderZones() {
+        return stateMachine.leaderZones();
     }
 
     public Eras eras() {

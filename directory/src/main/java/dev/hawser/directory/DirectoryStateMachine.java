@@ -19,6 +19,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Eras;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.RetirementLog;
@@ -63,6 +64,7 @@ final class DirectoryStateMachine {
     private volatile Topology topology;
     /** The oldest authority that has not ended its own orders. */
     private volatile int orderFloor;
+    private volatile LeaderZones leaderZones = LeaderZones.NONE;
     private volatile int level = Build.FIRST_LEVEL;
     private volatile @Nullable ArchiveLocation archive;
     private volatile Eras eras = Eras.NONE;
@@ -85,6 +87,10 @@ final class DirectoryStateMachine {
         return topology;
     }
 
+    LeaderZones leaderZones() {
+        return leaderZones;
+    }
+
     int level() {
         return level;
     }
@@ -101,6 +107,9 @@ final class DirectoryStateMachine {
     /** Returns a writer of all the state as it is now. Whatever this class comes to keep must be in it. */
     Consumer<WireWriter> capture() {
         WireWriter small = new WireWriter().number(level).number(orderFloor).optional(archive, ArchiveLocation::write);
+        if (level >= Build.FOURTH_LEVEL) {
+            leaderZones.write(small);
+        }
         List<Era> restores = eras.all();
         List<Outcome> audit = outcomes.snapshot();
         return Stream.<Consumer<WireWriter>>of(
@@ -117,6 +126,7 @@ final class DirectoryStateMachine {
         }
         orderFloor = in.smallNumber();
         archive = in.optional(ArchiveLocation::read);
+        leaderZones = level >= Build.FOURTH_LEVEL ? LeaderZones.read(in) : LeaderZones.NONE;
         eras = new Eras(in.list(Integer.MAX_VALUE, Era::read));
         in.list(Integer.MAX_VALUE, Outcome::read).forEach(outcomes::put);
         topology = Topology.read(in);
@@ -275,6 +285,7 @@ final class DirectoryStateMachine {
         }
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
+        LeaderZones zonesAfter = leaderZones;
         ArchiveLocation archiveAfter = archive;
         Eras erasAfter = eras;
         try {
@@ -290,6 +301,11 @@ final class DirectoryStateMachine {
                     case Change.RemoveNode c -> placed.remove(c);
                     case Change.RestoreNode c -> placed.restore(c.node());
                     case Change.SetAddresses c -> placed.readdress(c.nodes());
+                    case Change.PreferLeaders(LeaderZones zones) -> {
+                        String problem = zones.problem(placed.result());
+                        require(problem == null, () -> String.valueOf(problem));
+                        zonesAfter = zones;
+                    }
                     case Change.IssueKey c -> placed.issue(c.key(), cluster);
                     case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());
                     case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);
@@ -319,6 +335,7 @@ final class DirectoryStateMachine {
         }
         provisioners.admit(command.changes(), authority);
         accounted.commit();
+        leaderZones = zonesAfter;
         archive = archiveAfter;
         eras = erasAfter;
         grants.add(index, command.changes());

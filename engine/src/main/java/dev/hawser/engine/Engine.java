@@ -104,8 +104,8 @@ public final class Engine {
         ShardTable hosted = new ShardTable(directory.shardCount());
         loop = new Loop(settings, platform, directory, store);
         Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
-        failureDetector = new FailureDetector(loop, boot);
         flusher = new Flusher(loop, signer);
+        failureDetector = new FailureDetector(loop, flusher, boot);
         linger = new Linger(settings, loop.now());
         Repairs repairs = new Repairs(loop, hosted, flusher);
         CopyMeter copyMeter = new CopyMeter(loop);
@@ -115,7 +115,7 @@ public final class Engine {
                 new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
                 repairs,
                 (shard, set) -> new Appends(shard, set, proposals));
-        balancer = new Balancer(shards, hosted, shards.host.succession);
+        balancer = new Balancer(shards, shards.host.succession);
         freshness = new DirectoryFreshness(shards, flusher);
         directoryReads = new DirectoryReads(shards, flusher);
         requestHandler = new RequestHandler(loop, shards, freshness, directoryReads);
@@ -177,7 +177,6 @@ public final class Engine {
             rollCalls.eachSecond();
             archiver.eachSecond();
             vouching.eachSecond();
-            balancer.eachSecond();
             shards.host.succession.eachSecond();
         }
         return due;
@@ -188,7 +187,7 @@ public final class Engine {
         directoryWriter.answerApplied();
         endorser.review();
         shards.connect();
-        failureDetector.shareShardsWith(loop.directory.topology().shardPeers(loop.self()));
+        failureDetector.followDirectory();
         loop.platform.directoryChanged();
         directoryReads.review();
         long version = loop.directory.version();

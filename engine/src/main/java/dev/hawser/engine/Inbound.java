@@ -151,6 +151,8 @@ final class Inbound {
             }
             case Message.SliceEnd end -> credits.onSliceEnd(from, end);
             case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());
+            case Message.Trial trial -> shards.failureDetector.score.onTrial(from, trial);
+            case Message.TrialEcho echo -> shards.failureDetector.score.onEcho(from, echo);
             case Message.Pull pull -> sync.onPull(from, pull.after());
             case Message.Report report -> directoryWriter.onReport(from, report);
             case Message.CommitRequest request -> directoryReads.onRequest(from, request);

@@ -12,6 +12,7 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.Era;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
@@ -67,6 +68,9 @@ public final class Samples {
                                 new Message.RepairResponse(batch.shard(), batch),
                                 new Message.PassOver(batch.shard(), 2),
                                 new Message.VoteRefusal(batch.shard(), 2, 3),
+                                new Message.SealedResign(batch.shard(), 2, 3, batch.seal()),
+                                new Message.Resign(batch.shard(), 2, 0), new Message.Trial(7, new byte[]{8}),
+                                new Message.TrialEcho(7),
                                 new Message.RollCall(new Id128(1, 2), new byte[]{3}),
                                 new Message.RollAnswer(new Id128(1, 2), new byte[]{4}),
                                 new Message.CommitRequest(5), new Message.CommitAnswer(5, 6),
@@ -135,6 +139,7 @@ public final class Samples {
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.SetAddresses(List.of(Keys.spec(1))),
+                new Change.PreferLeaders(new LeaderZones(List.of("a", "b"))),
                 new Change.Remark("remark"), new Change.SetFrozen("tenant", true), new Change.EndOrders(),
                 new Change.Premise(directory.topology().asOrdered()), new Change.Recall(0, 1, List.of(2, 3)),
                 new Change.BeginEra(new Era(1L << 32, 33, List.of(Keys.spec(6)),

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
         int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level,
-        Copying copying, ArchiveLine archive) {
+        Copying copying, ArchiveLine archive, List<String> preferLeaders) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
@@ -65,7 +65,7 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                 row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList(),
                 status.level(),
                 new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null),
-                ArchiveLine.of(ArchiveSummary.of(status)));
+                ArchiveLine.of(ArchiveSummary.of(status)), status.directory().leaderZones().names());
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {

@@ -28,6 +28,9 @@ final class StatusText {
                 + " nodes answer, " + report.shards().stream().filter(ShardRow::serving).count() + " of "
                 + report.shards().size() + " shards take writes, " + Names.count(report.tenants(), "tenant") + ".");
         lines.add(report.archive().text());
+        if (!report.preferLeaders().isEmpty()) {
+            lines.add(preference(report, members));
+        }
         for (StatusReport.Advice finding : report.findings()) {
             lines.add("");
             lines.add("%-8s %s".formatted(finding.level().toUpperCase(Locale.ROOT), finding.what()));
@@ -71,6 +74,15 @@ final class StatusText {
                             .toList()));
         }
         return lines;
+    }
+
+    private static String preference(StatusReport report, List<NodeRow> members) {
+        return report.preferLeaders().stream().map(zone -> {
+            List<NodeRow> there = members.stream().filter(node -> node.zone().equals(zone)).toList();
+            return zone + (there.isEmpty()
+                    ? " (has no nodes)"
+                    : " (leads " + there.stream().mapToInt(NodeRow::leads).sum() + ")");
+        }).collect(Collectors.joining(", then ", "Leaders are preferred in ", "."));
     }
 
     private static boolean isInTrouble(NodeRow node) {

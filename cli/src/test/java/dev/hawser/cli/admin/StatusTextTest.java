@@ -53,7 +53,8 @@ class StatusTextTest {
         StatusReport.ShardRow shard = new StatusReport.ShardRow(0, 1, 1, List.of(1), true, 1, null);
         return String.join("\n", StatusText.lines(
                 new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard), 1,
-                        new StatusReport.Copying(0, null), new ArchiveLine(null, null, 0, 0, 0L, 0L, 0, 0, null, null)),
+                        new StatusReport.Copying(0, null), new ArchiveLine(null, null, 0, 0, 0L, 0L, 0, 0, null, null),
+                        List.of()),
                 false, false));
     }
 }

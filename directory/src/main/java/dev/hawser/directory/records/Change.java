@@ -4,6 +4,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
@@ -106,6 +107,9 @@ public sealed interface Change {
     /** Names the archive. Whoever changes it has first copied the old one there. */
     record SetArchive(ArchiveLocation location) implements Change {}
 
+    /** Has each shard led from the first of these zones in which it has a fit member. None ends that. */
+    record PreferLeaders(LeaderZones zones) implements Change {}
+
     /** Retires every node, and gives every shard to the era's. It holds only in the entry that a restore made for it. */
     record BeginEra(Era era) implements Change {}
 
@@ -121,6 +125,7 @@ public sealed interface Change {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
                     .number(c.bytesPerSecond());
+            case PreferLeaders c -> c.zones().write(out.u8(41));
             case SetQuota c -> out.u8(1).string(c.tenant()).number(c.bytesPerSecond());
             case SetFrozen c -> out.u8(20).string(c.tenant()).bool(c.frozen());
             case IssueCredential c -> c.credential().write(out.u8(2));
@@ -149,6 +154,7 @@ public sealed interface Change {
         return switch (in.u8()) {
             case 0 -> new CreateTenant(in.string(), Id128.read(in), in.smallNumber(), in.number());
             case 1 -> new SetQuota(in.string(), in.number());
+            case 41 -> new PreferLeaders(LeaderZones.read(in));
             case 2 -> new IssueCredential(Credential.read(in));
             case 3 -> new RevokeCredential(in.i64());
             case 4 -> new AddNode(NodeSpec.read(in));
@@ -178,6 +184,7 @@ public sealed interface Change {
         return switch (this) {
             case CreateTenant c -> "create tenant " + c.name();
             case SetQuota c -> "set the quota of " + c.tenant() + " to " + c.bytesPerSecond() + " bytes/s";
+            case PreferLeaders c -> "prefer leaders in " + c.zones().describe();
             case SetFrozen c -> (c.frozen() ? "freeze" : "unfreeze") + " tenant " + c.tenant();
             case IssueCredential c -> "create credential " + c.credential().name();
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());

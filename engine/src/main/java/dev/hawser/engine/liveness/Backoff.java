@@ -5,15 +5,15 @@ package dev.hawser.engine.liveness;
  * would take and shed its shards for ever, so the time doubles with each relapse.
  */
 final class Backoff {
+    private static final int MOST_DOUBLINGS = 7;
+
     private final long shortestNanos;
-    private final int mostDoublings;
     private NodeHealth held = NodeHealth.WELL;
     private long until;
     private int relapses = -1;
 
-    Backoff(long shortestNanos, int mostDoublings, long now) {
+    Backoff(long shortestNanos, long now) {
         this.shortestNanos = shortestNanos;
-        this.mostDoublings = mostDoublings;
         until = now;
     }
 
@@ -22,14 +22,18 @@ final class Backoff {
         if (now - until >= 0) {
             held = NodeHealth.WELL;
         }
-        if (found != NodeHealth.WELL && !found.outranks(held)) {
+        if (found != NodeHealth.WELL) {
             if (held == NodeHealth.WELL) {
-                boolean soon = now - until < shortestNanos << mostDoublings;
-                relapses = soon ? Math.min(relapses + 1, mostDoublings) : 0;
+                boolean soon = now - until < shortestNanos << MOST_DOUBLINGS;
+                relapses = soon ? Math.min(relapses + 1, MOST_DOUBLINGS) : 0;
             }
             held = found;
             until = now + (shortestNanos << relapses);
         }
         return held;
+    }
+
+    void cutShort(long now) {
+        until = now - Math.max(0, now - until);
     }
 }

@@ -1,30 +1,41 @@
 package dev.hawser.engine.liveness;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
-/** The last few seconds of one wait, sampled once a heartbeat. */
+/** The last five seconds of one delay, as the worst of each tenth of a second. */
 final class Delays {
-    private static final int NEWEST = 12;
+    private static final int RECENT = 10;
+    private static final int SPELL = 8;
+    private static final int SPELLS = 6;
 
-    private final long[] samples = new long[32];
+    private final long[] samples = new long[SPELL * SPELLS];
     private int next;
 
-    /** Returns the wait that a quarter of the recent samples reach, so that one pause does not count. */
-    long add(long nanos) {
+    void add(long nanos) {
         samples[next] = nanos;
         next = (next + 1) % samples.length;
-        return upperQuartile(samples.clone());
     }
 
-    /** The same of the newest samples only. It rises three times sooner, and also by chance. */
+    /** The delay that has filled most of the last second, or has kept recurring. A pause that comes once is neither. */
+    long lasting() {
+        long recurring = IntStream.range(0, SPELLS).mapToLong(spell -> reachedBy(1, spell * SPELL, SPELL)).min()
+                .orElseThrow();
+        return Math.max(reachedBy(RECENT / 2 + 1, 0, RECENT), recurring);
+    }
+
+    /**
+     * The same, but it rises three samples sooner and falls three later. So when all nodes slow down together, each hears
+     * of the others' delay before its own has lasted.
+     */
     long lately() {
-        long[] newest = new long[NEWEST];
-        Arrays.setAll(newest, age -> samples[Math.floorMod(next - 1 - age, samples.length)]);
-        return upperQuartile(newest);
+        return Math.max(lasting(), reachedBy(RECENT / 2 - 2, 0, RECENT));
     }
 
-    private static long upperQuartile(long[] values) {
-        Arrays.sort(values);
-        return values[values.length * 3 / 4];
+    private long reachedBy(int howMany, int fromAge, int count) {
+        long[] some = new long[count];
+        Arrays.setAll(some, age -> samples[Math.floorMod(next - 1 - fromAge - age, samples.length)]);
+        Arrays.sort(some);
+        return some[count - howMany];
     }
 }

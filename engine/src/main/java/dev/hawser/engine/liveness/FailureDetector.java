@@ -1,5 +1,6 @@
 package dev.hawser.engine.liveness;
 
+import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
@@ -11,11 +12,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -41,13 +40,14 @@ public final class FailureDetector {
     }
 
     /** {@code at} is by the ordinary clock, and the other two times by the one that pauses stop. */
-    private record Heard(Heartbeat heartbeat, long at, long awakeAt, long irregularUntil, Delays roundTrips,
-            long usualRoundTrip) {}
+    private record Heard(Heartbeat heartbeat, long at, long awakeAt, long irregularUntil, long roundTrip) {}
 
+    public final LeaderScore score;
     private final Loop loop;
     private final long boot;
     private final SelfCheck selfCheck;
     private final ClientAccess clientAccess;
+    private final Partners partners = new Partners(this);
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final AtomicBoolean news = new AtomicBoolean();
 
@@ -57,9 +57,6 @@ public final class FailureDetector {
     private volatile long viewedAwakeAt;
     private volatile long directoryVersion;
     private BitSet late = new BitSet();
-    private Set<Integer> shardPeers = Set.of();
-    /** Those of them that have been reached since they became so. */
-    private final Set<Integer> met = new HashSet<>();
     private long viewedAt;
     private long heartbeatsStaleUntil;
     private long cutOffUntil;
@@ -71,7 +68,7 @@ public final class FailureDetector {
     private boolean anyDiskFull;
     private boolean anyOverdue;
 
-    public FailureDetector(Loop loop, long boot) {
+    public FailureDetector(Loop loop, Flusher flusher, long boot) {
         this.loop = loop;
         this.boot = boot;
         viewedAt = loop.now();
@@ -79,7 +76,8 @@ public final class FailureDetector {
         pausedNanos = loop.platform.nanos() - viewedAwakeAt;
         heartbeatsStaleUntil = viewedAt;
         cutOffUntil = viewedAt;
-        selfCheck = new SelfCheck(loop);
+        score = new LeaderScore(loop, flusher, this, partners);
+        selfCheck = new SelfCheck(loop, score);
         clientAccess = new ClientAccess(loop.self());
         own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
                 Heartbeat.UNREACHABLE_HOPS,
@@ -110,15 +108,9 @@ public final class FailureDetector {
             Heartbeat heartbeat = Heartbeat.read(new WireReader(bytes), loop.directory.shardCount());
             long now = loop.platform.nanos();
             Heard before = heard.get(from.node());
-            Delays roundTrips = before == null ? new Delays() : before.roundTrips;
             long roundTrip = heartbeat.echo() == 0 ? 0 : Math.clamp(now - heartbeat.echo(), 0, LONGEST_DELAY_NANOS);
-            // Heartbeats that were held up by one pause arrive together, and count as one.
-            // A few samples are noisy, so they count for half: only a link that is far too slow shows early.
-            long usual = before != null && now - before.at < loop.timeouts.heartbeatBurst()
-                    ? before.usualRoundTrip
-                    : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
             long awake = loop.platform.awakeNanos();
-            heard.put(from.node(), new Heard(heartbeat, now, awake, irregularUntil(before, awake), roundTrips, usual));
+            heard.put(from.node(), new Heard(heartbeat, now, awake, irregularUntil(before, awake), roundTrip));
             if (before == null || isUp(before.heartbeat) != isUp(heartbeat)) {
                 alert();
             }
@@ -215,9 +207,9 @@ public final class FailureDetector {
             cutOffUntil = loop.now() + loop.settings.failureNanos();
         }
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
-        clientAccess.review(heartbeats, shardPeers.stream().filter(this::reachable).count());
-        Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
-                clientAccess.isUnreachable(), lostMostShardPeers() || wasCutOff(),
+        clientAccess.review(heartbeats, partners.countReached());
+        Condition condition = selfCheck.check(vitals, paused,
+                clientAccess.isUnreachable(), partners.areMostlyLost() || wasCutOff(),
                 heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
@@ -233,21 +225,8 @@ public final class FailureDetector {
     }
 
     /** Call when the directory has changed. */
-    public void shareShardsWith(Set<Integer> nodes) {
-        shardPeers = nodes;
-        met.retainAll(nodes);
-    }
-
-    /** A node whose whole zone is cut off may still hear a neighbour there. */
-    private boolean lostMostShardPeers() {
-        int reached = 0;
-        for (int node : shardPeers) {
-            if (reachable(node)) {
-                met.add(node);
-                reached++;
-            }
-        }
-        return 2 * reached < met.size();
+    public void followDirectory() {
+        partners.follow(loop.directory.topology(), loop.self());
     }
 
     private void noteLateness(long awake, Affected affected) {
@@ -275,12 +254,6 @@ public final class FailureDetector {
             heartbeatsStaleUntil = now + loop.timeouts.tick(false);
         }
         viewedAt = now;
-    }
-
-    /** A slow link is slow from both ends. The node at fault is the one that finds most of its links slow. */
-    private static long usualRoundTrip(List<Heard> links) {
-        return links.stream().mapToLong(Heard::usualRoundTrip).sorted().skip(Math.max(0, links.size() - 1) / 2)
-                .findFirst().orElse(0);
     }
 
     /** Stirs the shards whose leaders have changed, or returns true if the new view concerns them all. */
@@ -316,7 +289,7 @@ public final class FailureDetector {
 
     /**
      * A commit does not wait for its leader's disk, until the queue of writes is full: the node then reads no frames,
-     * and so no acks. That comes sooner than {@link NodeHealth#SLOW_DISK} has it hand over.
+     * and so no acks. That comes sooner than {@link NodeHealth#SLOW} has it hand over.
      */
     public boolean isSwamped() {
         return swamped;
@@ -370,26 +343,22 @@ public final class FailureDetector {
         return heartbeat != null && heartbeat.hearsYou() && isUp(heartbeat);
     }
 
-    /** Whether a message to a peer is usually answered before it would be sent again. */
-    public boolean isClose(int node) {
+    /** That of a peer's last heartbeat, in nanoseconds. */
+    public long roundTrip(int node) {
         Heard last = heard.get(node);
-        return last != null && last.usualRoundTrip < loop.timeouts.retry();
+        return last == null ? LONGEST_DELAY_NANOS : last.roundTrip;
+    }
+
+    /** See {@link Condition#delay}. */
+    public long delay(int node) {
+        Heartbeat heartbeat = of(node);
+        return heartbeat == null ? LONGEST_DELAY_NANOS : Math.min(LONGEST_DELAY_NANOS, heartbeat.condition().delay());
     }
 
     /** See {@link Condition#room}. */
     public double room(int node) {
         Heartbeat heartbeat = of(node);
         return heartbeat == null ? Double.NaN : heartbeat.condition().room();
-    }
-
-    /** Whether this node's cores are full and it is falling behind. It then has no room, whatever the average was. */
-    public boolean isOverrun() {
-        return selfCheck.isOverrun();
-    }
-
-    /** Corrects this node's average room for a change of load that it has yet to show. */
-    public void expectRoom(double change) {
-        selfCheck.expectRoom(change);
     }
 
     public boolean diskFull(int node) {

@@ -33,7 +33,11 @@ public final class LeaderDemand {
 
     /** Counts an entry that came with its leader's flush. A catch-up is no sign of load. */
     public void stored(int entries, int bytes) {
-        weight += (long) entries * ENTRY_WEIGHT + bytes;
+        weight += weight(entries, bytes);
+    }
+
+    static long weight(int entries, int bytes) {
+        return (long) entries * ENTRY_WEIGHT + bytes;
     }
 
     /** Call it several times a second. */

@@ -1,7 +1,8 @@
 package dev.hawser.engine.liveness;
 
 import dev.hawser.consensus.Replica;
-import dev.hawser.engine.liveness.NodeHealth.Standing;
+import dev.hawser.directory.topology.LeaderZones;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
@@ -17,9 +18,6 @@ public final class LeaderOrder {
     /** The same on every node and in every set, so that sets which share nodes also share leaders. */
     private static final Comparator<Integer> BY_HASH = Comparator.comparingLong(LeaderOrder::hash);
 
-    /** One member can win so many shards in one wave of elections, and lead them. */
-    private static final int FEW_SHARDS_PER_NODE = 64;
-
     private final Loop loop;
     private final FailureDetector view;
     private final Comparator<Integer> bestFirst;
@@ -27,20 +25,27 @@ public final class LeaderOrder {
     public LeaderOrder(Loop loop, FailureDetector view) {
         this.loop = loop;
         this.view = view;
-        bestFirst = Comparator.comparing(this::standing, Comparator.reverseOrder());
-    }
-
-    /** A busy member takes its share of a large failover, since elections that crowd onto the others are slow, and split. */
-    private Standing standing(int node) {
-        Standing standing = view.health(node).standing();
-        boolean large = loop.directory.shardCount() > FEW_SHARDS_PER_NODE * loop.directory.topology().nodes().size();
-        return standing == Standing.BUSY && large ? Standing.ABLE : standing;
+        bestFirst = Comparator.comparing(node -> view.health(node).standing(), Comparator.reverseOrder());
     }
 
     /** The voters that are staying, whatever their health. The first is the shard's home. */
     public List<Integer> usual(Replica replica) {
         Configuration configuration = replica.log().configuration();
-        return usual(replica.shard(), configuration.joint() ? configuration.incoming() : configuration.voters());
+        return byZone(
+                usual(replica.shard(), configuration.joint() ? configuration.incoming() : configuration.voters()));
+    }
+
+    /** The place of a node's zone among those that the operator prefers. 0 is the best, and all have it if none is. */
+    public int zoneRank(int node) {
+        Topology topology = loop.directory.topology();
+        LeaderZones zones = loop.directory.leaderZones();
+        return topology.hasNode(node) ? zones.rank(topology.node(node).spec().zone()) : zones.names().size();
+    }
+
+    private List<Integer> byZone(List<Integer> members) {
+        return loop.directory.leaderZones().names().isEmpty()
+                ? members
+                : members.stream().sorted(Comparator.comparingInt(this::zoneRank)).toList();
     }
 
     /** The same members, with the fitter first. */
@@ -53,11 +58,6 @@ public final class LeaderOrder {
         Configuration configuration = replica.log().configuration();
         return byHealth(
                 configuration.joint() ? Configuration.nodesOf(usual(replica), configuration.voters()) : usual(replica));
-    }
-
-    /** Whether the members ask for fewer leaders than there are of them: journal/few-leaders.md. */
-    public boolean isLimited(List<Integer> members) {
-        return leadersWanted(members) < members.size();
     }
 
     private int leadersWanted(List<Integer> members) {
@@ -75,7 +75,7 @@ public final class LeaderOrder {
         if (leaders >= members.size() || shard == Shards.DIRECTORY) {
             return members;
         }
-        List<Integer> ranked = members.stream().sorted(BY_HASH).toList();
+        List<Integer> ranked = byZone(members.stream().sorted(BY_HASH).toList());
         List<Integer> order = new ArrayList<>(members);
         order.retainAll(ranked.subList(0, leaders));
         // A leader's shards all pass to the same spare member, so a failure neither adds leaders nor burdens the others.

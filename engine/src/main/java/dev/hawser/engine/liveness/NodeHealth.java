@@ -8,7 +8,6 @@ import java.util.Locale;
  * heartbeats; its peers add only what it cannot see. It steers timers and hand-overs, and proves nothing.
  */
 public enum NodeHealth {
-    // Heartbeats carry the ordinal.
     UNLINKED(Standing.DOWN, "its links are closed"), //
     SILENT(Standing.DOWN, "its heartbeats have stopped"), //
     DEAF(Standing.DOWN, "it does not hear this node"), //
@@ -17,15 +16,14 @@ public enum NodeHealth {
     DISK_FULL(Standing.CANNOT_SERVE, "its disk is full"), //
     CLIENT_PORT(Standing.CANNOT_SERVE, "its client port does not answer"), //
     FAILED_REQUEST(Standing.CANNOT_SERVE, "a request met an unexpected error"), //
-    SLOW_LINKS(Standing.SLOW, "its round trips are far longer than its peers'"), //
-    SLOW_DISK(Standing.SLOW, "its syncs are far slower than its peers'"), //
-    PAUSES(Standing.SLOW, "its process keeps being paused"), //
-    BUSY(Standing.BUSY, "its cores have less time to spare than its peers'"), //
-    BEHIND(Standing.ABLE, "work is queueing, or its timers run late"), //
+    SLOW(Standing.SLOW, "appends take far longer there than at its peers"), //
+    BEHIND(Standing.ABLE, "work is queueing"), //
     STARTING(Standing.ABLE, "it has just started, or was cut off"), //
     WELL(Standing.ABLE, "");
 
-    static final List<NodeHealth> ALL = List.of(values());
+    /** By their numbers in a heartbeat. The release before has three kinds of slow, and two of behind. */
+    static final List<NodeHealth> BY_NUMBER = List.of(UNLINKED, SILENT, DEAF, LOOP_STUCK, DISK_STUCK, DISK_FULL,
+            CLIENT_PORT, FAILED_REQUEST, SLOW, SLOW, SLOW, BEHIND, BEHIND, STARTING, WELL);
 
     /** What a node is fit for, worst first. */
     public enum Grade {
@@ -42,7 +40,7 @@ public enum NodeHealth {
 
     /** How bad a verdict is, worst first. It leaves out what comes and goes too fast for members to agree on. */
     public enum Standing {
-        DOWN, CANNOT_SERVE, SLOW, BUSY, ABLE
+        DOWN, CANNOT_SERVE, SLOW, ABLE
     }
 
     private final Standing standing;
@@ -57,7 +55,7 @@ public enum NodeHealth {
         return switch (standing) {
             case DOWN -> Grade.DOWN;
             case CANNOT_SERVE, SLOW -> Grade.FOLLOWS_ONLY;
-            case BUSY, ABLE -> this == WELL ? Grade.PREFERRED : Grade.MAY_LEAD;
+            case ABLE -> this == WELL ? Grade.PREFERRED : Grade.MAY_LEAD;
         };
     }
 

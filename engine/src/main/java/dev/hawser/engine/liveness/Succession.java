@@ -3,6 +3,7 @@ package dev.hawser.engine.liveness;
 import dev.hawser.consensus.Elections;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.Timing;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.flow.CampaignWindow;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
@@ -78,6 +79,11 @@ public final class Succession implements Elections {
     public void resigned(int shard, boolean lostMajority) {
         note("stopped leading",
                 lostMajority ? "no majority answers" : "this node is " + view.health(loop.self()).describe(), shard);
+    }
+
+    @Override
+    public boolean sealsResignations() {
+        return loop.directory.level() >= Build.FOURTH_LEVEL;
     }
 
     /** This node has begun to hand a shard over. */

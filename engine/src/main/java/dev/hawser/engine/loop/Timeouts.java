@@ -82,24 +82,14 @@ public record Timeouts(long failure) {
         return failure * 3 / 2;
     }
 
-    /** Heartbeats that arrive closer together than this were held up by one pause. */
-    public long heartbeatBurst() {
-        return failure / 24;
-    }
-
     /** Between two samples of this node's delay. It is just under a heartbeat. */
     public long delaySample() {
         return failure / 7;
     }
 
-    /** Pauses shorter than this cost less than handing shards over and back. */
-    public long harmlessPause() {
+    /** A full core whose work waits longer than this is falling behind. */
+    public long overrun() {
         return failure / 15;
-    }
-
-    /** A loop that is no later than this has time to spare. */
-    public long punctual() {
-        return failure / 300;
     }
 
     /** The least time for which a node that gave up its shards takes none back. */

@@ -13,6 +13,7 @@ import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.LeaderDemand;
+import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.engine.liveness.Succession;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
@@ -216,6 +217,7 @@ public final class ReplicaHost implements Host, Peers {
         loop.counters.add(Counters.Kind.BYTES_STORED, bytes);
         loop.budget.countLiveEntries(count);
         leaderDemand.stored(count, bytes);
+        failureDetector.score.meter.stored(seal.onRoot().node(), count, bytes);
         if (entries.get(0) && seal.onRoot().node() != self()) {
             linger.tookBlock();
         }
@@ -376,6 +378,11 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean healthy(int node) {
         return failureDetector.healthy(node);
+    }
+
+    @Override
+    public boolean isSlow(int node) {
+        return failureDetector.health(node) == NodeHealth.SLOW;
     }
 
     @Override

@@ -63,7 +63,8 @@ public final class ShardSet implements ShardsView {
         waits = new Waits(loop);
         fairQueue = new FairQueue(loop.settings, loop::now,
                 () -> loop.store.backlogBytes() <= loop.settings.queueBytes(),
-                _ -> Objects.requireNonNull(failureDetector.of(loop.self())).condition().delay(), loop::later);
+                node -> node == loop.self() ? 0 : failureDetector.roundTrip(node),
+                loop::later);
         timers = new Timers(loop, hosted);
         termAudit = new TermAudit(this, loop);
         former = new FormerReplicas(loop, failureDetector);

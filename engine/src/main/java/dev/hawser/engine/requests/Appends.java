@@ -330,6 +330,7 @@ public final class Appends implements HostedShard.Listener {
             proposedBytes += unsequenced.weight();
             proposals.add(append);
             append.proposedAt = loop.now();
+            set.failureDetector.score.meter.proposed();
             if (append.tenant != null) {
                 set.fairQueue.proposed(append.tenant, lane, append.bytes);
             }
@@ -353,6 +354,7 @@ public final class Appends implements HostedShard.Listener {
                 return;
             }
             PendingAppend append = release();
+            set.failureDetector.score.meter.committed(append.proposedAt);
             loop.counters.add(Counters.Kind.APPENDS, 1);
             if (append.tenant != null) {
                 set.fairQueue.committed(append.tenant, lane, append.bytes, loop.now() - append.proposedAt);
@@ -370,6 +372,7 @@ public final class Appends implements HostedShard.Listener {
                 if (append.tenant != null) {
                     set.fairQueue.abandoned(append.tenant, lane, append.bytes);
                 }
+                set.failureDetector.score.meter.abandoned(append.proposedAt);
                 append.refuse(ErrorCode.OUTCOME_UNKNOWN,
                         "the leader lost its majority or its place before the append was confirmed; retry it with the same"
                                 + " event ids");

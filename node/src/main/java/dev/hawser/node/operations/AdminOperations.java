@@ -237,8 +237,8 @@ public final class AdminOperations {
     }
 
     private DirectoryView view() {
-        return new DirectoryView(directory.version(), directory.tenantCount(),
-                directory.topology());
+        return new DirectoryView(directory.version(), directory.tenantCount(), directory.topology(),
+                directory.leaderZones());
     }
 
     private Reply order(byte[] record) throws InterruptedException, ExecutionException {

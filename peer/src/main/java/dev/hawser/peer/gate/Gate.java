@@ -175,6 +175,13 @@ public final class Gate {
             case Message.PassOver _,Message.StandAside _ -> null;
             // It only steers a candidate's timer.
             case Message.VoteRefusal _ -> null;
+            // The replica checks that the sealer is its term's leader.
+            case Message.SealedResign resign -> from != resign.seal().node() && from != resign.successor()
+                    ? Rejection.NOT_LEADER
+                    : checkOwnSeal(resign.seal().node(), resign.seal(), resign.resign().digest(membership.cluster()));
+            // These only time a link.
+            case Message.Trial trial -> trial.padding().length > Message.Trial.MOST_BYTES ? Rejection.MALFORMED : null;
+            case Message.TrialEcho _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
                 null;

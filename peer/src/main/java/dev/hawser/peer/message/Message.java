@@ -1,8 +1,11 @@
 package dev.hawser.peer.message;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
@@ -121,7 +124,27 @@ public sealed interface Message {
     record VoteRefusal(int shard, long term, int votedFor) implements ForShard {}
 
     /** The leader gives up its term, and names who should stand first, or 0. */
-    record Resign(int shard, long term, int successor) implements ForShard {}
+    record Resign(int shard, long term, int successor) implements ForShard {
+        public Hash digest(Hash cluster) {
+            return Sha256
+                    .of(Shards.write(shard, cluster.write(Domain.RESIGNATION.begin())).number(term).number(successor));
+        }
+    }
+
+    /** A {@link Resign} under the leader's seal, which its successor shows to the voters. From level 4. */
+    record SealedResign(int shard, long term, int successor, Seal seal) implements ForShard {
+        public Resign resign() {
+            return new Resign(shard, term, successor);
+        }
+    }
+
+    /** Padding, by which a node that was slow finds whether its links would carry a leader's entries. From level 4. */
+    record Trial(long sentAt, byte[] padding) implements Message {
+        public static final int MOST_BYTES = 256 << 10;
+    }
+
+    /** Answers a {@link Trial}. Only the receiver interprets the time. */
+    record TrialEcho(long sentAt) implements Message {}
 
     /** From the leader: a majority holds the term's first entry, and the receiver should stand aside. */
     record PassOver(int shard, long term) implements ForShard {}

@@ -19,6 +19,7 @@ public enum Domain {
     BRANCH("hw1.branch"),
     SEAL("hw1.seal"),
     VOTE("hw1.vote"),
+    RESIGNATION("hw4.resignation"),
     CHECKPOINT("hw1.checkpoint"),
     END("hw1.end"),
     ENROLMENT("hw1.enrolment"),

@@ -43,7 +43,9 @@ final class Landmarks implements Watcher {
 
     @Override
     public void sent(Boot from, int to, Message message) {
-        if (message instanceof Message.Resign resign && resign.successor() == to) {
+        if ((message instanceof Message.SealedResign sealed
+                ? sealed.resign()
+                : message) instanceof Message.Resign resign && resign.successor() == to) {
             world.reach(Landmark.HAND_OVER, from);
         } else if (message instanceof Message.CheckpointMessage) {
             world.reach(Landmark.CHECKPOINT_SENT, from);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,26 @@ public final class Nemesis implements Watcher {
             case LAG -> {
                 network.lag(machine, dice.spread(10 * MILLI, SECOND));
                 cureLater(() -> network.lag(machine, 0));
+            }
+            case REGIONS -> {
+                network.spreadOver(
+                        world.machines().stream().collect(Collectors.toMap(each -> each, _ -> dice.nextInt(3))),
+                        dice.longs(3, 10 * MILLI, 150 * MILLI).toArray());
+                cures.add(() -> network.spreadOver(Map.of()));
+            }
+            case CHOKED_LINKS -> {
+                machine.choke(dice.spread(5_000, 100_000));
+                cureLater(() -> machine.choke(0));
+            }
+            case STUTTER -> {
+                long pause = dice.spread(10 * MILLI, 200 * MILLI);
+                cureLater(machine.stutter(() -> pause, dice.spread(10 * MILLI, 100 * MILLI)));
+            }
+            case SLOW_SYNCS -> {
+                List<Machine> slow = with(machine, dice.among(1, 2, world.machines().size()));
+                long nanos = dice.spread(10 * MILLI, 250 * MILLI);
+                slow.forEach(each -> each.slowSyncs(nanos));
+                cureLater(() -> slow.forEach(each -> each.slowSyncs(0)));
             }
             case MESSAGE_LOSS -> cureLater(network.filter(
                     (from, to, _) -> (from.node() != machine.node && to != machine.node) || !dice.oneIn(3)));

@@ -5,6 +5,7 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
@@ -42,6 +43,12 @@ final class Reorganiser {
         switch (fault) {
             case MOVE -> move(dice.nextInt(world.shape.shards()), active);
             case MOVE_DIRECTORY -> move(DIRECTORY, active);
+            case PREFER_LEADERS -> {
+                if (world.history.directory().level() >= Build.FOURTH_LEVEL) {
+                    operator.order(new Change.PreferLeaders(new LeaderZones(dice.shuffled(topology.active()).stream()
+                            .limit(dice.nextInt(3)).map(NodeSpec::zone).toList())));
+                }
+            }
             case ADD_NODE -> {
                 if (topology.nodes().size() < MAX_NODES) {
                     operator.addNode();

@@ -46,7 +46,7 @@ import java.util.stream.IntStream;
 public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
     private static final Pattern PROVED = Pattern.compile("(Append|Copy|VoteResponse|Cosignature|CheckpointMessage"
-            + "|Entries\\.(block|seal)|RepairResponse|Vouched|AnnounceTerm\\.proof"
+            + "|Entries\\.(block|seal)|RepairResponse|Vouched|SealedResign|AnnounceTerm\\.proof"
             + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
             + "|VoteRequest\\.shard");
     /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
@@ -139,6 +139,8 @@ public final class Liar implements Watcher {
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
             claimArchived(boot, to, batch);
             Id128 roll = new Id128(batch.shard(), batch.first().index());
+            sent(boot, to, new Message.Trial(1, new byte[]{4}));
+            sent(boot, to, new Message.TrialEcho(1));
             sent(boot, to, new Message.RollCall(roll, new byte[]{1}));
             sent(boot, to, new Message.RollAnswer(roll, new byte[]{2}));
             sent(boot, to, new Message.CommitRequest(batch.first().index()));

@@ -193,7 +193,7 @@ public final class Boot implements Platform {
     }
 
     private void write(long usualNanos, Runnable task) {
-        later(world.vary(usualNanos), () -> {
+        later(world.vary(usualNanos) + machine.extraSyncNanos, () -> {
             if (machine.mayWrite(() -> write(usualNanos, task))) {
                 task.run();
             }

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ public final class Machine {
     byte @Nullable [] directoryBase;
     Signer signer;
     boolean firstBoot;
+    long extraSyncNanos;
+    /** What each of its links to a peer carries, or 0 for no limit. */
+    long bytesPerSecond;
 
     private final World world;
     private final String name;
@@ -213,6 +218,37 @@ public final class Machine {
     /** Sets what the node reads of its cores. Simulated work takes no time, so by itself the machine is nearly idle. */
     public void reportLoad(Supplier<MachineLoad> readings) {
         load = readings;
+    }
+
+    public void slowSyncs(long nanos) {
+        world.trace(() -> this + "'s writes take " + nanos / Scheduler.MILLI + " ms longer");
+        extraSyncNanos = nanos;
+    }
+
+    /** Limits the frames that it sends to each peer, as lost packets do, and spares its heartbeats. 0 ends that. */
+    public void choke(long rate) {
+        world.trace(() -> this + (rate == 0 ? " sends freely" : " sends " + rate + " bytes a second"));
+        bytesPerSecond = rate;
+    }
+
+    /** Pauses its process again and again, as a CPU quota does. Returns what ends that. */
+    public Runnable stutter(LongSupplier pauseNanos, long runNanos) {
+        AtomicBoolean over = new AtomicBoolean();
+        stutter(pauseNanos, runNanos, over);
+        return () -> over.set(true);
+    }
+
+    private void stutter(LongSupplier pauseNanos, long runNanos, AtomicBoolean over) {
+        if (over.get()) {
+            return;
+        }
+        Boot victim = boot;
+        long pause = pauseNanos.getAsLong();
+        if (victim != null && !victim.isPaused() && pause > 0) {
+            victim.pause(true);
+            world.scheduler.after(pause, () -> victim.pause(false));
+        }
+        world.scheduler.after(pause + runNanos, () -> stutter(pauseNanos, runNanos, over));
     }
 
     /** While stalled, no write or sync finishes, and none fails. */

@@ -42,6 +42,7 @@ public final class Network {
     private final List<Recording> recordings = new ArrayList<>();
     private final Map<Machine, Long> lag = new HashMap<>();
     private final Map<List<Machine>, Long> pathLag = new HashMap<>();
+    private final Map<List<Machine>, Long> distances = new HashMap<>();
     private final WireWriter encoder = new WireWriter();
     private long framesSent;
     private long changedAt;
@@ -97,6 +98,29 @@ public final class Network {
     /** The same for what one machine sends to one other. */
     public void lag(Machine from, Machine to, long nanos) {
         pathLag.put(List.of(from, to), nanos);
+    }
+
+    /** Puts machines in regions 0, 1 and 2, with round trips between 0 and 1, 0 and 2, and 1 and 2. The rest are in 0. */
+    public void spreadOver(Map<Machine, Integer> regionOf, long... roundTrips) {
+        world.trace(() -> "regions " + world.machines().stream().map(each -> regionOf.getOrDefault(each, 0)).toList()
+                + " are " + Arrays.toString(roundTrips) + " ns apart");
+        for (Machine one : world.machines()) {
+            for (Machine other : world.machines()) {
+                int here = regionOf.getOrDefault(one, 0);
+                int there = regionOf.getOrDefault(other, 0);
+                hold(one, other, here == there ? 0 : roundTrips[here + there - 1] / 2);
+            }
+        }
+    }
+
+    /** Delays all that passes between two machines by exactly this much, each way. */
+    public void hold(Machine one, Machine other, long nanos) {
+        distances.put(List.of(one, other), nanos);
+        distances.put(List.of(other, one), nanos);
+    }
+
+    private long distance(Boot from, Boot to) {
+        return distances.isEmpty() ? 0 : distances.getOrDefault(List.of(from.machine, to.machine), 0L);
     }
 
     /** Returns what removes the filter. */
@@ -207,7 +231,7 @@ public final class Network {
 
     long delay(Boot from, Boot to) {
         long extra = lag(from, to);
-        return world.vary(world.shape.linkNanos()) + (extra == 0 ? 0 : dice.nextLong(extra));
+        return world.vary(world.shape.linkNanos()) + distance(from, to) + (extra == 0 ? 0 : dice.nextLong(extra));
     }
 
     void join(Boot boot) {
@@ -256,7 +280,7 @@ public final class Network {
             return;
         }
         byte[] heartbeat = wire.from.engine().failureDetector().heartbeat(wire.to.node());
-        wire.to.later(world.shape.linkNanos() + lag(wire.from, wire.to) / 2, () -> {
+        wire.to.later(world.shape.linkNanos() + distance(wire.from, wire.to) + lag(wire.from, wire.to) / 2, () -> {
             Wire back = reverse(wire);
             if (back != null) {
                 back.silentHeartbeats = 0;

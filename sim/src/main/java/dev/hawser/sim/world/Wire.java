@@ -20,6 +20,8 @@ final class Wire {
 
     private final World world;
     private final ArrayDeque<InFlight> frames = new ArrayDeque<>();
+    /** When the frames so far will have left a choked machine. */
+    private long freeAt;
     private boolean overflowed;
     private boolean roomAwaited;
 
@@ -41,8 +43,11 @@ final class Wire {
             overflowed = true;
             return;
         }
-        long delay = world.network.delay(from, to);
-        frames.add(new InFlight(world.scheduler.now() + delay, frame, bytes));
+        long rate = from.machine.bytesPerSecond;
+        long now = world.scheduler.now();
+        freeAt = rate == 0 ? now : Math.max(freeAt, now) + bytes.length * SECOND / rate;
+        long delay = freeAt - now + world.network.delay(from, to);
+        frames.add(new InFlight(now + delay, frame, bytes));
         world.scheduler.after(delay, this::deliver);
     }
 

@@ -73,6 +73,7 @@ public final class Words {
             case Message.VoteRequest m -> of(m.ballot());
             case Message.VoteResponse m -> of(m.ballot()) + " " + of(m.vote().incarnation());
             case Message.VoteRefusal m -> "term " + m.term() + " voted for " + m.votedFor();
+            case Message.SealedResign m -> "term " + m.term() + " successor " + m.successor();
             case Message.Resign m -> "term " + m.term() + " successor " + m.successor();
             case Message.CertifyRequest m -> "through " + m.statement().end().index();
             case Message.CertifySeal m -> "through " + m.statement().end().index();

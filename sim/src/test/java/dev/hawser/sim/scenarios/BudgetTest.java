@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
@@ -156,14 +159,14 @@ class BudgetTest {
     }
 
     @Test
-    void aBusyLeaderPassesAShardOnWithItsCopy() {
+    void aLeaderThatNeedNotGoPassesAShardOnWithItsCopy() {
         play((s, traffic) -> {
             Machine f = s.nodes.get(5);
             long end = s.last(s.a).index();
             s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
             s.until("the copy is under way", () -> hasCopied(s, f, 10));
             Stage.Dam copy = s.dam(Message.Append.class, f);
-            s.a.reportLoad(() -> new MachineLoad(1, 0, 0));
+            s.operator.order(new Change.PreferLeaders(new LeaderZones(List.of(Keys.spec(s.b.node).zone()))));
             s.until("another member leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
             assertTrue(!hasCopied(s, f, end), "it waited for the copy");
             copy.remove();

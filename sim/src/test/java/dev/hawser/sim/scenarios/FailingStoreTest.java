@@ -307,7 +307,7 @@ class FailingStoreTest {
                     machine.kill();
                     machine.start();
                 });
-                s.until("one leads", () -> members(s).stream().anyMatch(member -> s.replica(member).takesProposals()));
+                s.until("its home leads", () -> s.replica(s.a).takesProposals());
             }
             s.run(5 * SECOND);
             ArchiveReport.Shard shard = report(s, s.leader(members(s))).shards().getFirst();

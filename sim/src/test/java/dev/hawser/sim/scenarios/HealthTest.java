@@ -145,8 +145,8 @@ class HealthTest {
             // The simulator drops heartbeats to a paused node, so the pauses must not keep step with them.
             s.stutter(s.a, 10);
             assertFalse(leadsAny(s.a));
-            assertEquals(NodeHealth.PAUSES, health(s.b, s.a));
-            assertTrue(logged(s.a, "health: follows only: its process keeps being paused"));
+            assertEquals(NodeHealth.SLOW, health(s.b, s.a));
+            assertTrue(logged(s.a, "mostly in pauses of the process"));
 
             s.until("A leads again", () -> s.replica(s.a).takesProposals());
             assertEquals(elections, count(s, Counters.Kind.ELECTIONS_WON));

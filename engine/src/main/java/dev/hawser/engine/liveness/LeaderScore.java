@@ -1,0 +1,136 @@
+package dev.hawser.engine.liveness;
+
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges this node as a leader by one figure: the delay that its callers meet, against the delay that its partners offer.
+ * A node that is far slower gives up its shards, rests, and must pass a {@link LinkTrial} before they return.
+ * journal/leader-score.md has the measurements.
+ */
+public final class LeaderScore {
+    private static final double TIMES_SLOWER = 2.5;
+
+    public final DelayMeter meter;
+    private final Loop loop;
+    private final Flusher flusher;
+    private final FailureDetector view;
+    private final Partners partners;
+    private final LeaderOrder order;
+    /** A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay. */
+    private final long harmless;
+    private final Delays given = new Delays();
+    private final Delays offered = new Delays();
+    private final Backoff rest;
+    private @Nullable LinkTrial trial;
+    /** The worst that has lasted since the node was found slow, or 0 if it is not. */
+    private long slowDelay;
+    private long lasting;
+    private long delay;
+    private String cause = "";
+
+    LeaderScore(Loop loop, Flusher flusher, FailureDetector view, Partners partners) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.view = view;
+        this.partners = partners;
+        order = new LeaderOrder(loop, view);
+        meter = new DelayMeter(loop, flusher);
+        harmless = Math.max(loop.timeouts.failure() / 60, 8 * 1000 * loop.settings.maxLingerMicros());
+        rest = new Backoff(loop.timeouts.shortestBackoff(), loop.now());
+    }
+
+    /** Call at each tick, with the nanoseconds since the last for which the process was paused. */
+    void tick(Vitals vitals, long paused) {
+        if (trial != null) {
+            trial.send();
+        }
+        if (meter.tick(vitals, paused)) {
+            DelayMeter.Sample sample = meter.take(partners.ofMajority(view::roundTrip));
+            given.add(sample.given());
+            offered.add(sample.offered());
+            judge(sample, rival());
+            // With nothing to lead it looks quick again, which must not draw shards to it.
+            delay = Math.max(slowDelay, offered.lately());
+        }
+    }
+
+    /**
+     * What callers would get from another member. Those of a preferred zone would first have to reach it, so distance alone
+     * takes no shard from that zone. No one partner's claim brings this below the median.
+     */
+    private long rival() {
+        int zone = order.zoneRank(loop.self());
+        long abroad = partners
+                .median(node -> view.delay(node) + (order.zoneRank(node) > zone ? view.roundTrip(node) : 0));
+        long nearby = partners.voters().stream().filter(node -> order.zoneRank(node) <= zone).mapToLong(view::delay)
+                .min()
+                .orElse(abroad);
+        return Math.clamp(nearby, partners.median(view::delay), abroad);
+    }
+
+    private void judge(DelayMeter.Sample sample, long rival) {
+        long bar = partners.voters().isEmpty() ? Long.MAX_VALUE : bar(rival);
+        cause = sample.given() > bar ? sample.cause() : cause;
+        lasting = given.lasting();
+        if (lasting > bar) {
+            if (!isSlow()) {
+                loop.platform.log("appends take " + lasting / 1_000_000 + " ms here, mostly in " + cause + ", and "
+                        + rival / 1_000_000 + " ms at its peers");
+            }
+            slowDelay = Math.max(slowDelay, lasting);
+        } else if (rival > TIMES_SLOWER * slowDelay && isSlow()) {
+            rest.cutShort(loop.now()); // Those that took its shards are doing worse with them.
+        }
+        if (trial != null) {
+            trial.count(sample.given() > bar);
+        }
+        boolean found = lasting > bar || (trial != null && trial.hasFailed());
+        boolean resting = rest.hold(found ? NodeHealth.SLOW : NodeHealth.WELL, loop.now()) == NodeHealth.SLOW;
+        if (trial != null && (resting || trial.isOver())) {
+            trial.end();
+            trial = null;
+            slowDelay = resting ? slowDelay : 0;
+        } else if (trial == null && isSlow() && !resting) {
+            trial = new LinkTrial(loop, flusher, meter, partners);
+        }
+    }
+
+    boolean isSlow() {
+        return slowDelay > 0;
+    }
+
+    /** What this node offers: see {@link Condition#delay}. */
+    long delay() {
+        return delay;
+    }
+
+    /** See {@link Delays#lasting}. */
+    long lasting() {
+        return lasting;
+    }
+
+    /** The longest delay that is not slow beside this one. */
+    public long bar(long rival) {
+        return Math.max(harmless, (long) (TIMES_SLOWER * rival));
+    }
+
+    /** Whether a shard should stay where it has the second delay, and not return to the first. That takes less than being slow. */
+    public boolean isFarLonger(long one, long other) {
+        return one > Math.max(harmless / 4, (long) (TIMES_SLOWER * other));
+    }
+
+    public void onTrial(int from, Message.Trial asked) {
+        if (meter.countsCommits()) {
+            flusher.send(from, new Message.TrialEcho(asked.sentAt()));
+        }
+    }
+
+    public void onEcho(int from, Message.TrialEcho echo) {
+        if (trial != null) {
+            trial.onEcho(from, echo.sentAt());
+        }
+    }
+}
