@@ -14,6 +14,7 @@ public enum FaultKind {
     KILL_TWO(Group.PROCESS, step -> ProcessFaults.kill(step, step.victims(2))),
     KILL_ALL(Group.PROCESS, step -> ProcessFaults.kill(step, step.rig.everyone())),
     PAUSE(Group.PROCESS, ProcessFaults::pause),
+    STUTTER(Group.PROCESS, ProcessFaults::stutter),
     EMPTY_DISK(Group.DATA_LOSS, step -> step.disks.empty(step)),
     OLD_DISK(Group.DATA_LOSS, step -> step.disks.rollBack(step)),
     FLIPPED_BITS(Group.DATA_LOSS, step -> step.disks.flipBits(step)),
@@ -22,9 +23,12 @@ public enum FaultKind {
     PARTIAL_PARTITION(Group.NETWORK, NetworkFaults::partial),
     ONE_WAY_PARTITION(Group.NETWORK, NetworkFaults::oneWay),
     DELAY(Group.NETWORK, NetworkFaults::delay),
+    REGIONS(Group.NETWORK, NetworkFaults::regions),
+    CHOKED_LEADER(Group.NETWORK, NetworkFaults::choke),
     RESET(Group.NETWORK, NetworkFaults::reset),
     FULL_DISK(Group.SHIM, ShimFaults::fill),
     STALLED_DISK(Group.SHIM, ShimFaults::stall),
+    SLOW_SYNCS(Group.SHIM, ShimFaults::slowSyncs),
     STALLED_MAJORITY(Group.SHIM, ShimFaults::stallMajority),
     CLOCK_JUMP(Group.SHIM, ShimFaults::jumpClocks),
     ROTATE(Group.CHANGE, planned(Changes::rotate)),
@@ -118,7 +122,8 @@ public enum FaultKind {
     }
 
     private boolean toleratesOneSidedly(FaultKind other) {
-        return group != Group.ALONE
+        // A removal could empty the zone that is about to be preferred.
+        return group != Group.ALONE && !(this == REGIONS && other == REMOVE)
                 && !(group == Group.DATA_LOSS && (other.group == Group.PROCESS || other == REMOVE));
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 
 final class NetworkFaults {
     private static final int FORGING_SECONDS = 3;
@@ -67,6 +68,30 @@ final class NetworkFaults {
                 (from, to) -> slow.contains(from) || slow.contains(to) ? delays[(from * 13 + to) % delays.length] : 0);
         step.linger();
         step.rig.network.heal();
+    }
+
+    /** The nodes lie in three regions, 30 and 70 ms apart, and the leaders are ordered into one node's zone. */
+    static void regions(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = step.victims(step.rig.members().size());
+        IntUnaryOperator region = node -> Math.floorMod(nodes.indexOf(node), 3);
+        step.note("dealt " + nodes);
+        step.rig.network.set((from, to) -> region.applyAsInt(from) == region.applyAsInt(to)
+                ? 0
+                : TimeUnit.MILLISECONDS.toNanos(region.applyAsInt(from) + region.applyAsInt(to) == 1 ? 15 : 35));
+        step.operate("cluster", "prefer-leaders", step.rig.advertised(step.victims(1).getFirst()).zone());
+        step.lingerWithWritesIfAlone();
+        step.operate("cluster", "prefer-leaders");
+        step.rig.network.heal();
+    }
+
+    /** The busiest shard's leader gets its heartbeats out promptly, and its entries only slowly. */
+    static void choke(Step step) throws IOException, InterruptedException {
+        int node = step.leaderOrAny(0);
+        int bytesPerSecond = step.random.nextInt(10_000, 50_000);
+        step.note(List.of(node) + " to " + bytesPerSecond + " bytes a second");
+        step.rig.network.choke(node, bytesPerSecond);
+        step.lingerWithWritesIfAlone();
+        heal(step, Set.of(node));
     }
 
     /** Breaks connections with requests and replies in them, clients' too. */

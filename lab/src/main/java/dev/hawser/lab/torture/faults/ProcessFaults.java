@@ -57,6 +57,21 @@ final class ProcessFaults {
         each(step, nodes, step.rig.cluster::resume);
     }
 
+    /** The busiest leader is stopped again and again, as by a CPU quota, and never for long enough to be thought down. */
+    static void stutter(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = List.of(step.busiestLeader());
+        int stopped = step.random.nextInt(25, 150);
+        int running = step.random.nextInt(20, 100);
+        int times = step.random.nextInt(2000, 5000) / (stopped + running);
+        step.note(nodes + " " + times + " times, for " + stopped + " ms in every " + (stopped + running));
+        for (int i = 0; i < times; i++) {
+            each(step, nodes, step.rig.cluster::pause);
+            Thread.sleep(stopped);
+            each(step, nodes, step.rig.cluster::resume);
+            Thread.sleep(running);
+        }
+    }
+
     /** A node that is being removed may have stopped for good. */
     private static void each(Step step, Collection<Integer> nodes, Parallel.Action<Integer> action)
             throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 final class ShimFaults {
     private static final List<Duration> JUMPS = List.of(Duration.ofSeconds(2), Duration.ofMinutes(20),
             Duration.ofHours(13), Duration.ofDays(400));
+    private static final List<Integer> SYNC_DELAYS = List.of(10, 30, 60, 200);
     private static final List<Integer> STORE_DELAYS = List.of(100, 1000, Integer.MAX_VALUE);
 
     private ShimFaults() {}
@@ -22,6 +23,12 @@ final class ShimFaults {
 
     static void stall(Step step) throws IOException, InterruptedException {
         turn(step, step.minority(), step.random.nextBoolean() ? Shim.Dial.SYNC_STALLED : Shim.Dial.WRITE_STALLED, 1);
+    }
+
+    static void slowSyncs(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = step.random.nextBoolean() ? step.rig.members() : step.minority();
+        step.note(nodes);
+        impair(step, nodes, Shim.Dial.SYNC_DELAY_MILLIS, SYNC_DELAYS.get(step.random.nextInt(SYNC_DELAYS.size())));
     }
 
     /** Writes go through and syncs do not, on all nodes but two. Whatever commits meanwhile was not durable. */
@@ -46,7 +53,11 @@ final class ShimFaults {
     }
 
     private static void impairStore(Step step, Shim.Dial dial, long value) throws IOException, InterruptedException {
-        Collection<Integer> nodes = step.rig.everyone();
+        impair(step, step.rig.everyone(), dial, value);
+    }
+
+    private static void impair(Step step, Collection<Integer> nodes, Shim.Dial dial, long value)
+            throws IOException, InterruptedException {
         step.note(dial + "=" + value);
         set(step, nodes, dial, value);
         try {

@@ -82,6 +82,12 @@ final class Step {
                 .comparingLong(node -> before.shards().stream().filter(shard -> shard.leader() == node).count()));
     }
 
+    /** The shard's leader as the step began, if it had one. */
+    int leaderOrAny(int shard) {
+        int leader = before.shard(shard).leader();
+        return rig.members().contains(leader) ? leader : busiestLeader();
+    }
+
     /** A shard that the node led as the step began, or the first. */
     int shardLedBy(int node) {
         return before.shards().stream().filter(shard -> shard.leader() == node).map(ShardStatus::id).findFirst()

@@ -83,6 +83,11 @@ public final class Network implements Closeable {
                 .mapToLong(pair -> next.delayNanos(pair / nodes + 1, pair % nodes + 1)).toArray());
     }
 
+    /** Until the network is healed, each of the node's connections to its peers carries no more than this from it. */
+    public void choke(int node, long bytesPerSecond) {
+        tell(Order.CHOKE, node, bytesPerSecond);
+    }
+
     /** Until the network is healed, connections that open from now on pass freely. */
     public void spareNewConnections() {
         tell(Order.SPARE_NEW_CONNECTIONS);

@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class Pipe {
     /** There can be thousands of these connections. */
     private static final int CLIENT_CHUNK_BYTES = 8 << 10;
     private static final int MOST_HELD_BYTES = 32 << 20;
+    private static final int PACKET_BYTES = 1500;
     private static final int TLS_HEADER_BYTES = 5;
     private static final Duration POLL = Duration.ofMillis(5);
 
@@ -41,6 +43,8 @@ final class Pipe {
     private final Socket sink;
     /** Started when something must first be held. */
     private @Nullable Thread writer;
+    /** 0 for no limit. */
+    private LongSupplier bytesPerSecond = () -> 0;
     private int headerSeen;
     private int recordLeft;
 
@@ -62,7 +66,8 @@ final class Pipe {
     }
 
     /** Runs until the stream ends or breaks, and then closes the sink. It asks for the delay again and again. */
-    void run(ToLongFunction<Pipe> delayNanos) {
+    void run(ToLongFunction<Pipe> delayNanos, LongSupplier limit) {
+        bytesPerSecond = limit;
         try (sink) {
             fill(delayNanos);
             if (writer != null || delayNanos.applyAsLong(this) > 0) {
@@ -90,7 +95,7 @@ final class Pipe {
                 while (System.nanoTime() - chunk.readAt() < delayNanos.applyAsLong(this) && !sink.isClosed()) {
                     Thread.sleep(POLL);
                 }
-                out.write(chunk.bytes());
+                trickle(chunk.bytes(), out);
                 heldRecords.addAndGet(-chunk.records());
                 room.release(chunk.bytes().length);
             } while (chunk.bytes().length > 0);
@@ -98,6 +103,17 @@ final class Pipe {
             // Nobody is left to deliver to, so the reader must not wait for room.
             room.release(MOST_HELD_BYTES);
         }
+    }
+
+    private void trickle(byte[] bytes, OutputStream out) throws IOException, InterruptedException {
+        int at = 0;
+        for (long rate; at < bytes.length && (rate = bytesPerSecond.getAsLong()) > 0;) {
+            int count = Math.min(PACKET_BYTES, bytes.length - at);
+            Thread.sleep(Duration.ofSeconds(count).dividedBy(rate));
+            out.write(bytes, at, count);
+            at += count;
+        }
+        out.write(bytes, at, bytes.length - at);
     }
 
     private void fill(ToLongFunction<Pipe> delayNanos) {

@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Proxies implements Closeable {
     /** On its line, each is followed by the arguments of the {@link Network} method that sends it. */
     enum Order {
-        ADD, FORGET, DIVERT, END_DIVERSION, BLOCK_CLIENT_PORT, DELAYS, SPARE_NEW_CONNECTIONS, HEAL, RESET, HELD_RECORDS
+        ADD, FORGET, DIVERT, END_DIVERSION, BLOCK_CLIENT_PORT, DELAYS, CHOKE, SPARE_NEW_CONNECTIONS, HEAL, RESET, HELD_RECORDS
     }
 
     private static final int BACKLOG = 512;
@@ -39,6 +39,8 @@ final class Proxies implements Closeable {
     /** Where connections to a node's port go instead, by that port. */
     private final Map<Integer, Integer> diversions = new ConcurrentHashMap<>();
     private final Set<Integer> blockedPorts = ConcurrentHashMap.newKeySet();
+    /** In bytes a second, by sender. */
+    private final Map<Integer, Long> chokes = new ConcurrentHashMap<>();
     private final int portOffset;
     private final int nodes;
     private final boolean forPeers;
@@ -77,6 +79,7 @@ final class Proxies implements Closeable {
             case END_DIVERSION -> diversions.keySet().removeAll(Set.of(portOf(node, CLIENT), portOf(node, HTTPS)));
             case BLOCK_CLIENT_PORT -> blockedPorts.add(portOf(node, CLIENT));
             case DELAYS -> delays = numbers;
+            case CHOKE -> chokes.put(node, numbers[1]);
             case SPARE_NEW_CONNECTIONS -> weatherSparesAfter = System.nanoTime();
             case HEAL -> heal();
             case RESET -> pipes.stream().filter(pipe -> Arrays.stream(numbers).anyMatch(each -> each == pipe.from))
@@ -140,13 +143,19 @@ final class Proxies implements Closeable {
 
     private void run(Pipe pipe) {
         pipes.add(pipe);
-        pipe.run(this::delayNanos);
+        pipe.run(this::delayNanos, () -> bytesPerSecond(pipe));
         pipes.remove(pipe);
+    }
+
+    private long bytesPerSecond(Pipe pipe) {
+        return pipe.betweenPeers ? chokes.getOrDefault(pipe.from, 0L) : 0;
     }
 
     private long delayNanos(Pipe pipe) {
         if (blockedPorts.contains(pipe.port)) {
             return Network.CUT;
+        } else if (bytesPerSecond(pipe) > 0) {
+            return 1; // Only what is held is paced.
         }
         long[] now = delays;
         return now.length == 0 || pipe.from == 0 || pipe.to == 0 || pipe.from == pipe.to
@@ -167,6 +176,7 @@ final class Proxies implements Closeable {
         delays = new long[0];
         weatherSparesAfter = Long.MAX_VALUE;
         blockedPorts.clear();
+        chokes.clear();
     }
 
     private void forget(int node) throws IOException {
