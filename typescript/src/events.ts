@@ -1,0 +1,116 @@
+import { text } from './checks.js';
+import { badRequest } from './errors.js';
+import { parse, stringify } from './json.js';
+import { Scanner } from './scanner.js';
+
+/** Describe your events as a union of such shapes. The client does not check stored events against it. */
+export interface EventShape {
+  type?: string;
+  /** Any JSON value, in which a bigint or a RawJson may stand; or a Uint8Array, for a binary event. */
+  data: unknown;
+}
+
+export type NewEvent<E extends EventShape = EventShape> = E & {
+  /** Unique in the stream. An id is written once, however often it is sent. */
+  id: string;
+  /** A JSON object of up to 16 KiB. It is not compared when an id is repeated. */
+  metadata?: object | undefined;
+};
+
+export type StoredEvent<E extends EventShape = EventShape> = E & {
+  tenant: string;
+  stream: string;
+  version: number;
+  id: string;
+  type: string;
+  /** The leader's clock when it took the event. It plays no part in order. */
+  time: Date;
+  /** A Uint8Array only if a client of the binary port stored something that is no JSON object. */
+  metadata: Record<string, unknown> | undefined;
+  /** The data's JSON exactly as it was stored, or undefined for a binary event. */
+  dataJson: string | undefined;
+  metadataJson: string | undefined;
+};
+
+/** Those of a stored event, so that one can be appended elsewhere. Any other field would be dropped unseen. */
+const FIELDS = new Set(Object.keys(blank('', '')));
+
+export function encodeEvent(event: NewEvent): string {
+  if (Object(event) !== event) throw badRequest('an event must be an object with an id and data');
+  for (const field in event) {
+    if (!FIELDS.has(field)) throw badRequest(`an event has no field ${field}; put it in data or metadata`);
+  }
+  const { id, type = '', data, metadata } = event;
+  const payload =
+    data instanceof Uint8Array
+      ? `"data_base64":"${Buffer.from(data.buffer, data.byteOffset, data.length).toString('base64')}"`
+      : `"data":${stringify("an event's data", data)}`;
+  const rest = metadata === undefined ? '' : `,"metadata":${stringify("an event's metadata", metadata)}`;
+  return `{"id":${JSON.stringify(text("an event's id", id))},"type":${JSON.stringify(type)},${payload}${rest}}`;
+}
+
+function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknown> {
+  return {
+    tenant,
+    stream,
+    version: 0,
+    id: '',
+    type: '',
+    time: undefined,
+    data: undefined,
+    metadata: undefined,
+    dataJson: undefined,
+    metadataJson: undefined,
+  };
+}
+
+/** Only a feed's events name their tenant and stream. */
+export function decodeEvent<E extends EventShape>(json: Scanner, tenant = '', stream = ''): StoredEvent<E> {
+  const event = blank(tenant, stream);
+  json.each(() => {
+    const field = json.string();
+    switch (field) {
+      case 'tenant':
+      case 'stream':
+      case 'id':
+      case 'type':
+        event[field] = json.string();
+        break;
+      case 'version':
+        event.version = Number(json.value());
+        break;
+      case 'time':
+        event.time = new Date(json.string());
+        break;
+      case 'data':
+        event.data = parse((event.dataJson = json.value()));
+        break;
+      case 'metadata':
+        event.metadata = parse((event.metadataJson = json.value()));
+        break;
+      case 'data_base64':
+        event.data = Buffer.from(json.string(), 'base64');
+        break;
+      case 'metadata_base64':
+        event.metadata = Buffer.from(json.string(), 'base64');
+        break;
+      default:
+        json.value();
+    }
+  });
+  return event as StoredEvent<E>;
+}
+
+/** A reply that has events beside its other fields. */
+// eslint-disable-next-line @typescript-eslint/no-unnecessary-type-parameters -- The caller knows the reply's shape.
+export function decodePage<P extends { events: StoredEvent[] }>(body: string, tenant?: string, stream?: string): P {
+  const json = new Scanner(body);
+  const events: StoredEvent[] = [];
+  const page: Record<string, unknown> = { events };
+  json.each(() => {
+    const field = json.string();
+    if (field === 'events') json.each(() => events.push(decodeEvent(json, tenant, stream)));
+    else page[field] = JSON.parse(json.value());
+  });
+  return page as P;
+}

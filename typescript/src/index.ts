@@ -1,0 +1,11 @@
+export type { Appended } from './appends.js';
+export { connect, type Hawser } from './client.js';
+export { HawserError, OutcomeUnknownError, VersionConflictError, type ErrorCode } from './errors.js';
+export type { EventShape, NewEvent, StoredEvent } from './events.js';
+export type { Batch, Feed, FeedFilter, FeedPage, FeedPlace } from './feed.js';
+export { newId } from './ids.js';
+export { RawJson } from './json.js';
+export type { ConnectOptions, LoopOptions, Source } from './options.js';
+export type { Position, Positions, PositionStatus } from './positions.js';
+export type { AppendOptions, Page, ReadOptions, StreamHead, Tenant } from './tenant.js';
+export type { Handler, WorkOptions } from './worker.js';

@@ -1,0 +1,22 @@
+import type { HawserError } from '../errors.js';
+
+export interface Request {
+  /** Any but GET may write. */
+  method: 'GET' | 'POST' | 'PUT' | 'DELETE';
+  path: string;
+  body?: string;
+  /**
+   * When it may be sent again while an earlier try may have had an effect. By default that is at any time, even
+   * while that try is still under way.
+   */
+  repeat?: 'after-hanging-up' | 'never';
+  /** Whether a refusal shows that no earlier try has written, or ever can. */
+  provesUnwritten?: (refusal: HawserError) => boolean;
+  /** How long a healthy node may hold it. That is added to the deadline. */
+  waitMs?: number;
+  /** Whether it waits for events, and so must not take a connection from other calls. */
+  polls?: boolean;
+  /** Whether it asks for server-sent events. */
+  endless?: boolean;
+  signal?: AbortSignal | undefined;
+}

@@ -1,0 +1,105 @@
+import { count, guard, only, text } from './checks.js';
+import { HawserError } from './errors.js';
+import { decodePage, type EventShape, type StoredEvent } from './events.js';
+import { FULL_PAGE, typesOf, type FeedFilter } from './feed.js';
+import { waitOut } from './loops.js';
+import type { Cluster } from './net/cluster.js';
+import type { Request } from './net/request.js';
+import type { LoopOptions } from './options.js';
+import { query } from './paths.js';
+
+export interface WorkOptions extends FeedFilter, LoopOptions {
+  /** Share this stream's feed, and not the tenant's. */
+  stream?: string;
+  /** Share the feed of all tenants. This tenant only keeps the group's position. */
+  allTenants?: boolean;
+  /** Where a new group begins. The default is the beginning. */
+  start?: 'beginning' | 'end';
+  /** The most events in a batch. Within it, batches are sized by how long the handler takes. The default is 1,000. */
+  limit?: number;
+  /** How long an event may wait for this worker before the others take over. The default is 4. */
+  patienceSeconds?: number;
+  /** Hears that the batch which was just handled was not saved, so that its events may come again. */
+  onFenced?: () => void;
+}
+
+export type Handler<E extends EventShape = EventShape> = (events: StoredEvent<E>[]) => unknown;
+
+interface Turn<E extends EventShape> {
+  events: StoredEvent<E>[];
+  ticket: string;
+  fenced: boolean;
+  trouble: string | null;
+}
+
+const WAIT_SECONDS = 5;
+/** What a shard that does not answer can add to the wait. */
+const OVERTIME_MS = 10_000;
+
+/** A ticket saves its batch when it is sent, so one is kept only once its handler has returned. */
+export async function work<E extends EventShape>(
+  cluster: Cluster,
+  path: string,
+  handle: Handler<E>,
+  options: WorkOptions,
+): Promise<void> {
+  only(
+    options,
+    'types',
+    'stream',
+    'allTenants',
+    'start',
+    'limit',
+    'patienceSeconds',
+    'signal',
+    'onTrouble',
+    'onFenced',
+  );
+  const { signal, start, limit = FULL_PAGE } = options;
+  const scope = { stream: guard(options, 'stream', text), all_tenants: options.allTenants };
+  const terms = { ...scope, type: typesOf(options), start, limit, patience: guard(options, 'patienceSeconds', count) };
+  let ticket: string | undefined;
+
+  const post = (target: string, more?: Partial<Request>) =>
+    cluster.call({
+      method: 'POST',
+      path: `${path}/${target}`,
+      body: JSON.stringify({ ticket }),
+      repeat: 'after-hanging-up',
+      ...more,
+    });
+  const leave = async () => ticket && post(`leave${query(scope)}`);
+  const next = async () => {
+    // Joining neither waits nor is cut short, because a worker without a ticket cannot leave.
+    const wait = ticket ? WAIT_SECONDS : 0;
+    try {
+      const { node, body } = await post(`next${query({ ...terms, wait })}`, {
+        polls: true,
+        waitMs: 1000 * wait + OVERTIME_MS,
+        signal: ticket ? signal : undefined,
+      });
+      const turn = decodePage<Turn<E>>(body as string);
+      if (turn.trouble !== null) node.avoid();
+      return turn;
+    } catch (error) {
+      await waitOut(error, options);
+      return undefined;
+    }
+  };
+
+  try {
+    while (!signal?.aborted) {
+      const turn = await next();
+      if (!turn) continue;
+      if (turn.fenced) options.onFenced?.();
+      if (turn.trouble !== null) options.onTrouble?.(new HawserError('unavailable', turn.trouble));
+      if (turn.events.length > 0) await handle(turn.events);
+      ticket = turn.ticket;
+    }
+  } catch (error) {
+    // If this fails too, the others take over after the patience.
+    await leave().catch(() => undefined);
+    throw error;
+  }
+  await leave();
+}

@@ -1,0 +1,141 @@
+// What the caller is told after replies that a real cluster cannot be made to give on cue.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { OutcomeUnknownError } from '@hawser/client';
+import { clientFor, ids, startCluster, until } from './support/cluster.js';
+import { standIn } from './support/stand-in.js';
+
+const cluster = await startCluster(3, 1);
+const EVENT = { id: 'a', data: 1 };
+const SAVED = { version: 4, token: 't', duplicate: false, written: 1 };
+const saves = ({ reply }) => reply(201, SAVED);
+const refuses =
+  (...refusal) =>
+  ({ refuse }) =>
+    refuse(...refusal);
+const unclear = {
+  'a broken connection': ({ response }) => response.destroy(),
+  'a 504': refuses(504, 'outcome_unknown'),
+  "a proxy's 502": ({ reply }) => reply(502, '<html>'),
+};
+
+const clientOf = (t, nodes, options) =>
+  clientFor(t, {
+    nodes: nodes.map((node) => node.url),
+    key: 'k',
+    ca: cluster.file('ca.pem'),
+    discover: false,
+    ...options,
+  });
+
+/** The last step is repeated. */
+async function scripted(t, steps, options) {
+  const node = await standIn(t, cluster, 1, (call) => (steps[call.count - 1] ?? steps.at(-1))(call));
+  const client = await clientOf(t, [node], options);
+  return { node, client, tenant: client.tenant('t') };
+}
+
+for (const [name, first] of Object.entries(unclear)) {
+  test(`after ${name}, only a result or a conflict that cannot pass settles an append`, async (t) => {
+    for (const [second, expected] of [
+      [saves, SAVED],
+      [refuses(409, 'id_conflict'), 'id_conflict'],
+      [refuses(409, 'version_conflict', { current_version: 4 }), 'version_conflict'],
+      [refuses(409, 'version_conflict', { current_version: 2 }), 'outcome_unknown'],
+      [refuses(403, 'frozen'), 'outcome_unknown'],
+      [refuses(401, 'unauthenticated'), 'outcome_unknown'],
+      [refuses(503, 'disk_full'), 'outcome_unknown'],
+    ]) {
+      const { node, tenant } = await scripted(t, [first, second]);
+      assert.deepEqual(await tenant.append('s', EVENT, { expectedVersion: 3 }).catch((error) => error.code), expected);
+      assert.deepEqual(node.requests, [node.requests[0], node.requests[0]]);
+    }
+  });
+}
+
+test('refusals that wrote nothing are retried, and leave a failure definite', async (t) => {
+  const { tenant } = await scripted(t, [refuses(503, 'behind'), refuses(429, 'overloaded'), refuses(403, 'frozen')]);
+  await assert.rejects(tenant.append('s', EVENT), { code: 'frozen' });
+});
+
+test('an append that reached no node fails definitely', async (t) => {
+  const client = await clientOf(t, [{ url: `https://127.0.0.1:${Number(new URL(cluster.url(1)).port) + 1}` }], {
+    timeoutMs: 300,
+  });
+  await assert.rejects(client.tenant('t').append('s', EVENT), { code: 'unavailable', retryable: true });
+});
+
+test('appends that wait behind an unknown one are not sent', async (t) => {
+  const { node, tenant } = await scripted(t, [unclear['a 504'], refuses(403, 'frozen'), saves]);
+  const results = await Promise.allSettled([tenant.append('s', EVENT), tenant.append('s', { id: 'b', data: 2 })]);
+  assert.deepEqual(
+    results.map((result) => result.reason?.code),
+    ['outcome_unknown', 'unavailable'],
+  );
+  assert.equal(node.requests.length, 2);
+});
+
+test('an append that was stored in a shared request never fails definitely', async (t) => {
+  const duplicate = ({ reply }) => reply(200, { ...SAVED, duplicate: true, written: 0 });
+  const { tenant } = await scripted(t, [saves, unclear['a 504'], duplicate, refuses(401, 'unauthenticated')]);
+  const results = await Promise.allSettled(['a', 'b', 'c'].map((id) => tenant.append('s', { id, data: 1 })));
+  assert.deepEqual(
+    results.map((result) => result.reason?.code),
+    [undefined, 'outcome_unknown', undefined],
+  );
+});
+
+test('closing the client leaves an append that was sent unknown', async (t) => {
+  const { node, client, tenant } = await scripted(t, [() => {}]);
+  const append = tenant.append('s', EVENT);
+  await until(() => node.requests.length > 0);
+  client.close();
+  await assert.rejects(append, OutcomeUnknownError);
+});
+
+test('a reset is not repeated, and a save that may have conflicted with itself is unknown', async (t) => {
+  const reset = await scripted(t, [unclear['a 504'], saves]);
+  await assert.rejects(reset.tenant.positions.reset('p', { start: 'end' }), OutcomeUnknownError);
+  const save = await scripted(t, [unclear['a 504'], refuses(409, 'version_conflict', { current_version: 1 })]);
+  await assert.rejects(save.tenant.positions.save('p', 'c', { expectedVersion: 0 }), OutcomeUnknownError);
+});
+
+test('a call leaves a node that freezes, or that answers only its probes', async (t) => {
+  // A save is never at two nodes at once, so only the probes can move it.
+  const cases = [
+    [true, (tenant) => tenant.positions.save('p', 'c')],
+    [false, (tenant) => tenant.append('s', EVENT)],
+  ];
+  for (const [freezes, call] of cases) {
+    let asked = 0;
+    const nodes = await Promise.all(
+      [0, 1].map((i) =>
+        standIn(t, cluster, 1, (request) => (asked++ === 0 ? (nodes[i].frozen = freezes) : saves(request))),
+      ),
+    );
+    assert.deepEqual(await call((await clientOf(t, nodes)).tenant('t')), SAVED);
+    assert.ok(nodes.every((node) => node.requests.length > 0));
+  }
+});
+
+test('a follower resumes after the last whole message, and accepts a loss only at its start', async (t) => {
+  const event = (id) => `{"tenant":"t","stream":"s","version":1,"id":"${id}","data":1}`;
+  const { node, tenant } = await scripted(t, [
+    ({ reply }) => reply(200, { events: [], cursor: 'c0', more: false }),
+    ({ response }) =>
+      response.write(`id: c1\ndata: ${event('a')}\n\nid: c2\ndata: ${event('b')}\n`, () => response.socket.end()),
+    ({ reply }) => reply(200, `{"events":[${event('b')}],"cursor":"c2","more":false}`),
+  ]);
+  const seen = [];
+  for await (const batch of tenant.feed().follow({ cursor: 'old', acceptLoss: true })) {
+    if (seen.push([...ids(batch.events), batch.cursor]) === 2) break;
+  }
+  assert.deepEqual(seen, [
+    ['a', 'c1'],
+    ['b', 'c2'],
+  ]);
+  assert.deepEqual(
+    node.requests.map(({ url }) => url.replace(/.*\?|&limit.*/g, '')),
+    ['cursor=old&accept_loss=true', 'cursor=c0', 'cursor=c1'],
+  );
+});
