@@ -1,3 +1,8 @@
+# Clients are generated from this file, so it keeps to what common generators handle:
+# - named schemas, one type for each reply, and no oneOf or allOf;
+# - every request's body is required, since one that is left out is sent as null, and has no default in it;
+# - additionalProperties only where an object's fields are free, and unevaluatedProperties where they are closed;
+# - no schema X beside a NewX, which is X's constructor in Go.
 openapi: 3.1.0
 info:
   title: Hawser
@@ -6,7 +11,7 @@ info:
 servers:
   - url: https://{node}
     variables:
-      node: {default: localhost, description: A node's HTTPS host and port.}
+      node: {default: 'localhost:7402', description: A node's HTTPS host and port.}
 security:
   - key: []
 paths:
@@ -81,7 +86,7 @@ paths:
           description: A receipt, as formats.md defines it.
           content:
             application/json:
-              schema: {type: object}
+              schema: {type: object, additionalProperties: true}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams/{stream}/feed:
     get:
@@ -98,12 +103,10 @@ paths:
         - $ref: '#/components/parameters/lastEventId'
       responses:
         '200':
-          description: A page, or with Accept text/event-stream the feed as it grows.
+          description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/FeedPage'}
-            text/event-stream:
-              schema: {type: string}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/feed:
     get:
@@ -119,12 +122,10 @@ paths:
         - $ref: '#/components/parameters/lastEventId'
       responses:
         '200':
-          description: A page, or with Accept text/event-stream the feed as it grows.
+          description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/FeedPage'}
-            text/event-stream:
-              schema: {type: string}
         default: {$ref: '#/components/responses/Problem'}
   /v1/feed:
     get:
@@ -139,12 +140,10 @@ paths:
         - $ref: '#/components/parameters/lastEventId'
       responses:
         '200':
-          description: A page, or with Accept text/event-stream the feed as it grows.
+          description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/FeedPage'}
-            text/event-stream:
-              schema: {type: string}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/positions/{name}:
     get:
@@ -190,7 +189,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {type: object, required: [deleted], properties: {deleted: {type: boolean}}}
+              schema: {$ref: '#/components/schemas/Deleted'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/positions/{name}/reset:
     post:
@@ -239,6 +238,7 @@ paths:
         - $ref: '#/components/parameters/onlyStream'
         - $ref: '#/components/parameters/all_tenants'
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: '#/components/schemas/Ticket'}
@@ -259,6 +259,7 @@ paths:
         - $ref: '#/components/parameters/onlyStream'
         - $ref: '#/components/parameters/all_tenants'
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: '#/components/schemas/Ticket'}
@@ -267,7 +268,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {type: object}
+              schema: {type: object, additionalProperties: true}
         default: {$ref: '#/components/responses/Problem'}
   /v1/import:
     post:
@@ -276,27 +277,23 @@ paths:
       parameters:
         - $ref: '#/components/parameters/ignore'
       requestBody:
+        required: true
         content:
-          application/jsonl:
+          text/plain:
             schema: {type: string, description: 'One event a line, with its tenant, stream and id.'}
       responses:
         '200':
           description: Every line is stored.
           content:
             application/json:
-              schema:
-                type: object
-                required: [events, written, skipped]
-                properties:
-                  events: {type: integer}
-                  written: {type: integer}
-                  skipped: {type: integer}
+              schema: {$ref: '#/components/schemas/Imported'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants:
     post:
       operationId: createTenant
       summary: Create a tenant, with a key. Takes a provisioner's key.
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: '#/components/schemas/NewTenant'}
@@ -305,7 +302,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/Tenant'}
+              schema: {$ref: '#/components/schemas/CreatedTenant'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/credentials:
     post:
@@ -314,6 +311,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/tenant'
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: '#/components/schemas/NewCredential'}
@@ -322,7 +320,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/Credential'}
+              schema: {$ref: '#/components/schemas/CreatedCredential'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/quota:
     put:
@@ -331,6 +329,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/tenant'
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: '#/components/schemas/Quota'}
@@ -401,21 +400,7 @@ paths:
           description: Every node that has not been removed, by id. It does not say which are running.
           content:
             application/json:
-              schema:
-                type: object
-                required: [nodes, directory_version]
-                properties:
-                  nodes:
-                    type: array
-                    items:
-                      type: object
-                      required: [id, http, zone, state]
-                      properties:
-                        id: {type: integer}
-                        http: {type: string, examples: ['https://db7.example.net:7402']}
-                        zone: {type: string}
-                        state: {type: string, enum: [active, draining, absent]}
-                  directory_version: {type: integer, description: 'Of two lists, the one with the higher number is the newer.'}
+              schema: {$ref: '#/components/schemas/NodeAddresses'}
         default: {$ref: '#/components/responses/Problem'}
   /healthz:
     get:
@@ -446,6 +431,8 @@ paths:
       operationId: statusPage
       summary: The cluster's status page. Takes an admin or monitor key.
       security: [{key: []}, {keyAsPassword: []}]
+      parameters:
+        - $ref: '#/components/parameters/view'
       responses:
         '200':
           description: The page.
@@ -470,15 +457,16 @@ components:
     prefix: {name: prefix, in: query, description: Only the names that start with this., schema: {type: string}}
     after: {name: after, in: query, description: Only the names after this one., schema: {type: string}}
     direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
-    token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}
+    token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string, minLength: 1}}
     cursor: {name: cursor, in: query, description: Without one the feed starts at its first event., schema: {type: string}}
     accept_loss: {name: accept_loss, in: query, description: 'If a restore lost the cursor, go on from the cut.', schema: {type: boolean, default: false}}
     start: {name: start, in: query, description: Where to begin with no cursor or saved position., schema: {type: string, enum: [beginning, end]}}
-    type: {name: type, in: query, description: Only events of these types., schema: {type: array, items: {type: string}}}
+    type: {name: type, in: query, description: Only events of these types., schema: {type: array, items: {type: string, minLength: 1}}}
     wait: {name: wait, in: query, description: Seconds to wait for an event. More than 30 counts as 30., schema: {type: integer, minimum: 0, default: 5}}
     patience: {name: patience, in: query, description: Seconds that an event may wait for this worker., schema: {type: integer, minimum: 2, maximum: 3600, default: 4}}
     onlyStream: {name: stream, in: query, description: Share this stream's feed., schema: {$ref: '#/components/schemas/Name'}}
     all_tenants: {name: all_tenants, in: query, description: Share every tenant's feed., schema: {type: boolean, default: false}}
+    view: {name: view, in: query, description: Show every node., schema: {type: string, enum: [nodes]}}
     lastEventId: {name: Last-Event-ID, in: header, description: 'For server-sent events, replaces cursor.', schema: {type: string}}
   responses:
     Problem:
@@ -492,21 +480,22 @@ components:
     Append:
       type: object
       required: [events]
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
         expected_version: {$ref: '#/components/schemas/Version'}
         events: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/NewEvent'}}
     NewEvent:
       type: object
-      oneOf: [{required: [data]}, {required: [data_base64]}]
-      additionalProperties: false
+      description: It has exactly one of data and data_base64.
+      unevaluatedProperties: false
       properties:
         id: {$ref: '#/components/schemas/Name'}
         type: {type: string, maxLength: 256}
         data: {description: Any JSON value. It comes back byte for byte.}
         data_base64: {type: string, contentEncoding: base64}
         metadata:
-          type: [object, 'null']
+          type: object
+          additionalProperties: true
           description: Up to 16 KiB. It is signed and comes back byte for byte, but is not compared when an id repeats.
     Appended:
       type: object
@@ -516,10 +505,10 @@ components:
         token: {type: string}
         duplicate: {type: boolean}
         written: {type: integer, minimum: 0, description: How many of the events this request added.}
-    Event:
+    StoredEvent:
       type: object
       required: [version, id, type, time]
-      oneOf: [{required: [data]}, {required: [data_base64]}]
+      description: It has exactly one of data and data_base64.
       properties:
         tenant: {type: string, description: In feeds only.}
         stream: {type: string, description: In feeds only.}
@@ -529,7 +518,7 @@ components:
         time: {type: string, format: date-time}
         data: {description: The JSON value as it was sent.}
         data_base64: {type: string, contentEncoding: base64}
-        metadata: {type: object, description: As it was first sent. Absent if the event has none.}
+        metadata: {type: object, additionalProperties: true, description: As it was first sent. Absent if the event has none.}
         metadata_base64:
           type: string
           contentEncoding: base64
@@ -538,7 +527,7 @@ components:
       type: object
       required: [events, next, head, token, served_by]
       properties:
-        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
         next: {type: [integer, 'null'], format: int64}
         head: {$ref: '#/components/schemas/Version'}
         token: {type: string}
@@ -549,24 +538,19 @@ components:
       properties:
         streams:
           type: array
-          items:
-            type: object
-            required: [name, version]
-            properties:
-              name: {$ref: '#/components/schemas/Name'}
-              version: {$ref: '#/components/schemas/Version'}
+          items: {$ref: '#/components/schemas/StreamHead'}
         next: {type: [string, 'null'], description: What to pass as after. Null on the last page.}
     FeedPage:
       type: object
       required: [events, cursor, more]
       properties:
-        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
         cursor: {type: string}
         more: {type: boolean}
     SavePosition:
       type: object
       required: [cursor]
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
         cursor: {type: string}
         expected_version: {$ref: '#/components/schemas/Version'}
@@ -576,36 +560,29 @@ components:
       properties:
         cursor: {type: [string, 'null']}
         version: {$ref: '#/components/schemas/Version'}
+    Deleted:
+      type: object
+      required: [deleted]
+      properties:
+        deleted: {type: boolean, description: Whether the name held a position.}
     PositionList:
       type: object
       required: [positions, next]
       properties:
         positions:
           type: array
-          items:
-            type: object
-            required: [name, cursor, version, stream, all_tenants, lag, lag_capped, oldest_unread, workers]
-            properties:
-              name: {$ref: '#/components/schemas/Name'}
-              cursor: {type: string}
-              version: {$ref: '#/components/schemas/Version'}
-              stream: {type: [string, 'null']}
-              all_tenants: {type: boolean}
-              lag: {type: [integer, 'null'], description: Events not passed. Null if the feed refuses the key or the cursor.}
-              lag_capped: {type: boolean, description: Whether the count stopped early.}
-              oldest_unread: {type: [string, 'null'], format: date-time}
-              workers: {type: array, items: {type: integer}, description: How many shards each worker holds.}
+          items: {$ref: '#/components/schemas/PositionStatus'}
         next: {type: [string, 'null'], description: What to pass as after. Null on the last page.}
     Ticket:
       type: object
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
         ticket: {type: [string, 'null']}
     Batch:
       type: object
       required: [events, ticket, fenced, shards, trouble]
       properties:
-        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
         ticket: {type: string, description: Send it once these events are handled.}
         fenced: {type: boolean, description: Whether the batch before was not saved.}
         shards: {type: array, items: {type: integer}}
@@ -613,7 +590,7 @@ components:
     NewTenant:
       type: object
       required: [name]
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
         name: {$ref: '#/components/schemas/Name'}
         request_id:
@@ -621,30 +598,34 @@ components:
           minLength: 16
           maxLength: 256
           description: Random for each signup. A repeat of the request that made the tenant then gets another key to it.
-        shards: {type: integer, minimum: 1, maximum: 256, default: 1}
-        quota: {type: integer, format: int64, minimum: 0, default: 0}
-    Tenant:
-      allOf: [{$ref: '#/components/schemas/Credential'}]
-      required: [tenant, shards]
+        shards: {type: integer, minimum: 1, maximum: 256, description: 1 if left out.}
+        quota: {type: integer, format: int64, minimum: 0, description: Bytes a second. There is no limit if it is 0 or left out.}
+    CreatedTenant:
+      type: object
+      required: [tenant, shards, credential, key]
       properties:
+        credential: {type: string, description: The id by which its key is revoked.}
+        key: {type: string, description: Shown only once.}
         tenant: {type: string}
         shards: {type: array, items: {type: integer}}
     NewCredential:
       type: object
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
-        access: {type: string, enum: [read, write, read_write], default: read_write}
+        access: {type: string, enum: [read, write, read_write, consume], description: read_write if left out.}
         label: {type: string, maxLength: 256}
-    Credential:
+        expires_in: {type: integer, format: int64, minimum: 1, description: 'Seconds, up to ten years. Left out, the key never expires.'}
+    CreatedCredential:
       type: object
       required: [credential, key]
       properties:
         credential: {type: string, description: The id by which it is revoked.}
         key: {type: string, description: Shown only once.}
+        expires_at: {type: string, format: date-time, description: Absent if the key never expires.}
     Quota:
       type: object
       required: [quota]
-      additionalProperties: false
+      unevaluatedProperties: false
       properties:
         quota: {type: integer, format: int64, minimum: 0, description: 'Bytes a second, or 0 for no limit.'}
     Enforced:
@@ -652,6 +633,48 @@ components:
       required: [unconfirmed]
       properties:
         unconfirmed: {type: array, items: {type: integer}, description: 'Nodes that did not answer, and so have stopped serving.'}
+    Imported:
+      type: object
+      required: [events, written, skipped]
+      properties:
+        events: {type: integer}
+        written: {type: integer}
+        skipped: {type: integer}
+    NodeAddress:
+      type: object
+      required: [id, http, zone, state]
+      properties:
+        id: {type: integer}
+        http: {type: string, examples: ['https://db7.example.net:7402']}
+        zone: {type: string}
+        state: {type: string, enum: [active, draining, absent]}
+    NodeAddresses:
+      type: object
+      required: [nodes, directory_version]
+      properties:
+        nodes:
+          type: array
+          items: {$ref: '#/components/schemas/NodeAddress'}
+        directory_version: {type: integer, format: int64, description: 'Of two lists, the one with the higher number is the newer.'}
+    StreamHead:
+      type: object
+      required: [name, version]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        version: {$ref: '#/components/schemas/Version'}
+    PositionStatus:
+      type: object
+      required: [name, cursor, version, stream, all_tenants, lag, lag_capped, oldest_unread, workers]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        cursor: {type: string}
+        version: {$ref: '#/components/schemas/Version'}
+        stream: {type: [string, 'null']}
+        all_tenants: {type: boolean}
+        lag: {type: [integer, 'null'], format: int64, description: Events not passed. Null if the feed refuses the key or the cursor.}
+        lag_capped: {type: boolean, description: Whether the count stopped early.}
+        oldest_unread: {type: [string, 'null'], format: date-time}
+        workers: {type: array, items: {type: integer}, description: How many shards each worker holds.}
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -660,9 +683,11 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
-                 id_conflict, frozen, refused, lost_in_restore, too_large, not_created, overloaded, unavailable, behind,
-                 disk_full, outcome_unknown]
+          description: A later release may add codes.
+          x-extensible-enum:
+            [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
+             id_conflict, frozen, refused, lost_in_restore, too_large, not_created, overloaded, unavailable, behind,
+             disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
         line: {type: integer, description: The line at which an import stopped.}

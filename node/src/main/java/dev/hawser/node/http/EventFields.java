@@ -3,6 +3,8 @@ package dev.hawser.node.http;
 import dev.hawser.api.Event;
 import dev.hawser.client.Events;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The fields of a new event, as they are read from its object. */
 final class EventFields {
     static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata");
+    private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);
 
     @Nullable
     String id;
@@ -33,14 +36,15 @@ final class EventFields {
     }
 
     Event toEvent(BodyReader body) {
-        if (json != null && binary != null) {
+        // Generated clients send a field that can hold any value as null when it is not set.
+        if (json != null && binary != null && !Arrays.equals(json, NULL)) {
             throw body.refuse("an event has both data and data_base64; send one");
         }
-        byte[] data = json != null ? json : binary;
+        byte[] data = binary != null ? binary : json;
         if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
-        return new Event(id != null ? id : Events.newId(), type, data, json != null, metadata);
+        return new Event(id != null ? id : Events.newId(), type, data, binary == null, metadata);
     }
 
     private static byte[] base64(BodyReader body, String text) {

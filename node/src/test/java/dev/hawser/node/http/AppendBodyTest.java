@@ -69,7 +69,7 @@ class AppendBodyTest {
     @Test
     void optionalFieldsHaveDefaults() {
         AppendBody body = parse("""
-                {"events": [{"data": 1}, {"type": null, "data_base64": "AP8\\r\\n="}]}""");
+                {"events": [{"data": 1}, {"type": null, "data": null, "data_base64": "AP8\\r\\n="}]}""");
         assertEquals(Request.Append.ANY_VERSION, body.expectedVersion());
         assertNotEquals(body.events().get(0).id(), body.events().get(1).id());
         assertArrayEquals(new byte[]{0, -1}, body.events().get(1).data());

@@ -91,7 +91,7 @@ class ManualTest {
                 assertEquals(open ? 200 : 401, exchange("", "GET", path, "").status(), path);
             }
         }
-        String codes = openApi.at("/components/schemas/Problem/properties/code/enum").toString();
+        String codes = openApi.at("/components/schemas/Problem/properties/code/x-extensible-enum").toString();
         Stream.of(ErrorCode.values()).filter(code -> code != ErrorCode.MISROUTED)
                 .forEach(code -> assertTrue(codes.contains('"' + code.code() + '"'), code.code()));
     }
