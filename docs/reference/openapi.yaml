@@ -640,6 +640,7 @@ components:
         events: {type: integer}
         written: {type: integer}
         skipped: {type: integer}
+        position_saves: {type: integer, description: "An export's saves of positions, which were left out. Absent if none."}
     NodeAddress:
       type: object
       required: [id, http, zone, state]

@@ -2,6 +2,7 @@
 import { connect, newId } from '../lib/index.js';
 
 const [profile, name, seconds = '5'] = process.argv.slice(2);
+const WARM_UP_SECONDS = 30;
 const hawser = await connect({ profile });
 const tenant = hawser.tenant(name);
 
@@ -26,8 +27,8 @@ async function time(what, data, work) {
   return events;
 }
 
-async function append(data, callers, streams, size) {
-  const end = performance.now() + 1000 * seconds;
+async function append(data, callers, streams, size, duration = seconds) {
+  const end = performance.now() + 1000 * duration;
   let events = 0;
   const caller = async (_, i) => {
     for (; performance.now() < end; events += size) {
@@ -47,6 +48,22 @@ async function follow(cursor, total) {
   return events;
 }
 
+/** Appends, and ends when a follower that was waiting for them has them all. */
+async function live(data) {
+  const stop = new AbortController();
+  const { cursor } = await tenant.feed().page({ start: 'end' });
+  let [events, total] = [0, Infinity];
+  const following = (async () => {
+    for await (const batch of tenant.feed().follow({ cursor, signal: stop.signal })) {
+      if ((events += batch.events.length) >= total) break;
+    }
+  })();
+  total = await append(data, 16, 16, 100);
+  if (events >= total) stop.abort();
+  await following;
+  return events;
+}
+
 async function work(cursor, total) {
   const stop = new AbortController();
   let events = 0;
@@ -55,6 +72,7 @@ async function work(cursor, total) {
   return events;
 }
 
+await append(invoice(1), 256, 256, 1, WARM_UP_SECONDS);
 for (const data of [invoice(1), invoice(30)]) {
   const { cursor } = await tenant.feed().page({ start: 'end' });
   let total = await time('1 event an append, 256 streams', data, () => append(data, 256, 256, 1));
@@ -62,5 +80,6 @@ for (const data of [invoice(1), invoice(30)]) {
   total += await time('100 events an append, 16 streams', data, () => append(data, 16, 16, 100));
   await time('following a backlog', data, () => follow(cursor, total));
   await time('one worker', data, () => work(cursor, total));
+  await time('appending by 100 and following, together', data, () => live(data));
 }
 hawser.close();

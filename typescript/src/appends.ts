@@ -71,7 +71,7 @@ export class Appends {
     });
   }
 
-  async #send(path: string, appends: Waiting[]): Promise<Appended> {
+  #send(path: string, appends: Waiting[]): Promise<Appended> {
     const expected = appends[0]?.expectedVersion;
     const condition = expected === undefined ? '' : `"expected_version":${expected},`;
     return this.#cluster.json<Appended>({

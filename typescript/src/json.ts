@@ -8,6 +8,8 @@ const MARK = `raw-${randomUUID()}:`;
 const MARKED = new RegExp(`"${MARK}(\\d+)"`, 'g');
 const MAY_HAVE_BIG_INTEGER = /(?:^|[\s:,[])-?\d{16}/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** Deeper data may be a cycle, which JSON.stringify explains. */
+const DEEPEST_WALK = 32;
 const INTEGER = /^-?\d+$/;
 
 /** One JSON value that is stored exactly as it is written here, such as `new RawJson('12.50')`. */
@@ -25,6 +27,7 @@ export class RawJson {
 export function stringify(what: string, value: unknown): string {
   const exact: string[] = [];
   try {
+    if (isPlain(value, 0)) return JSON.stringify(value);
     if (value === undefined) throw new TypeError('it is undefined');
     const json = JSON.stringify(value, function (this: Record<string, unknown>, key, each: unknown) {
       const written = exactly(each, this[key], Array.isArray(this));
@@ -34,6 +37,17 @@ export function stringify(what: string, value: unknown): string {
   } catch (error) {
     throw badRequest(`${what} cannot be stored as JSON: ${messageOf(error)}`);
   }
+}
+
+/** Most data needs no replacer, which would cost more than this walk. */
+function isPlain(value: unknown, depth: number): boolean {
+  if (typeof value === 'string' || typeof value === 'boolean' || value === null) return true;
+  if (typeof value === 'number') return Math.abs(value) <= Number.MAX_SAFE_INTEGER && !Object.is(value, -0);
+  if (typeof value !== 'object' || depth > DEEPEST_WALK || 'toJSON' in value) return false;
+  if (Array.isArray(value)) return value.findIndex((each) => !isPlain(each, depth + 1)) < 0;
+  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+  for (const key in value) if (!isPlain((value as Record<string, unknown>)[key], depth + 1)) return false;
+  return true;
 }
 
 /** The text of a value that JSON.stringify would change, or undefined. `original` is the value before its `toJSON`. */

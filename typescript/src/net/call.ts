@@ -6,8 +6,8 @@ import type { Nodes } from './nodes.js';
 import { foreignRefusal, parseProblem } from './problems.js';
 import type { Request } from './request.js';
 
-/** A node that answers probes can still be cut off from its peers, so after this long another is asked too. */
-const SECOND_OPINION_MS = 1000;
+/** A node that answers probes can still be cut off from its peers, so once it is this late another is asked too. */
+const SECOND_OPINION_MS = 500;
 const IMMEDIATE_RETRIES = 2;
 const LONGEST_PAUSE_MS = 500;
 /** What a node's `Retry-After` asks for. */
@@ -23,6 +23,7 @@ export class Call {
   readonly #tried: Node[] = [];
   #underWay: Exchange[] = [];
   #nextTryAt = 0;
+  #patienceMs = 0;
   /** Whether a try that has ended may have written. */
   #inDoubt = false;
   #untrusted = 0;
@@ -42,7 +43,7 @@ export class Call {
       this.fail(this.#setback ?? new HawserError('unavailable', `no node answered within ${this.#timeoutMs} ms`));
     } else if (this.#underWay.some((exchange) => !exchange.connection)) {
       // To double a try that still waits for a connection would only add to the load.
-      this.#nextTryAt = now + SECOND_OPINION_MS;
+      this.#nextTryAt = now + this.#patienceMs;
     } else if (now >= this.#nextTryAt && this.#underWay.length < (this.#request.repeat ? 1 : 2)) {
       this.#try(now);
     }
@@ -55,8 +56,9 @@ export class Call {
   }
 
   #try(now: number): void {
-    this.#nextTryAt = now + SECOND_OPINION_MS;
     const node = this.#nodes.choose(this.#tried);
+    this.#patienceMs = SECOND_OPINION_MS + 3 * node.usualMs + (this.#request.waitMs ?? 0) / 2;
+    this.#nextTryAt = now + this.#patienceMs;
     this.#tried.push(node);
     if (this.#underWay[0]?.node === node) return;
     const exchange: Exchange = new Exchange(node, this.#request, (outcome) => {

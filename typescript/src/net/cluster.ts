@@ -11,6 +11,7 @@ import type { Request } from './request.js';
 const DEFAULT_TIMEOUT_MS = 10_000;
 const UPKEEP_MS = 2000;
 const LIST_MS = 30_000;
+const LIST_NODES: Request = { method: 'GET', path: '/v1/nodes' };
 
 const closed = () => new HawserError('closed', 'the client is closed');
 
@@ -34,22 +35,29 @@ export class Cluster {
     void this.#discover();
   }
 
-  async call(request: Request): Promise<Reply> {
-    if (this.#awaited++ === 0) this.#ticker.ref();
-    try {
-      return await this.#run(request);
-    } finally {
-      if (--this.#awaited === 0) this.#ticker.unref();
-    }
+  call(request: Request): Promise<Reply> {
+    return new Promise((resolve, reject) => {
+      if (this.#closed) throw closed();
+      const awaited = request !== LIST_NODES;
+      if (awaited && this.#awaited++ === 0) this.#ticker.ref();
+      const call = new Call(this.#nodes, request, this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS, (outcome) => {
+        if (awaited && --this.#awaited === 0) this.#ticker.unref();
+        this.#calls.delete(call);
+        if (outcome instanceof Error) reject(outcome);
+        else resolve(outcome);
+      });
+      this.#calls.add(call);
+      call.tick(performance.now());
+    });
   }
 
-  async text(request: Request): Promise<string> {
-    return (await this.call(request)).body as string;
+  text(request: Request): Promise<string> {
+    return this.call(request).then((reply) => reply.body as string);
   }
 
   /** Only for replies without users' data, whose numbers JSON.parse could round. */
-  async json<T>(request: Request): Promise<T> {
-    return JSON.parse(await this.text(request)) as T;
+  json<T>(request: Request): Promise<T> {
+    return this.call(request).then((reply) => JSON.parse(reply.body as string) as T);
   }
 
   /** Every item of a list that comes in pages, each of which has them in `field`. */
@@ -71,19 +79,6 @@ export class Cluster {
     // The newest first, so that none that waits is sent on a connection that another frees.
     for (const call of [...this.#calls].reverse()) call.fail(closed());
     for (const node of this.#nodes.all) node.hangUp(closed());
-  }
-
-  #run(request: Request): Promise<Reply> {
-    return new Promise((resolve, reject) => {
-      if (this.#closed) throw closed();
-      const call = new Call(this.#nodes, request, this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS, (outcome) => {
-        this.#calls.delete(call);
-        if (outcome instanceof Error) reject(outcome);
-        else resolve(outcome);
-      });
-      this.#calls.add(call);
-      call.tick(performance.now());
-    });
   }
 
   #tick(): void {
@@ -113,8 +108,7 @@ export class Cluster {
       return;
     this.#listing = true;
     try {
-      const reply = await this.#run({ method: 'GET', path: '/v1/nodes' });
-      this.#nodes.adopt(JSON.parse(reply.body as string) as NodeList);
+      this.#nodes.adopt(await this.json<NodeList>(LIST_NODES));
       this.#listedAt = performance.now();
     } catch {
       // Every node may have moved, and a seed's name may lead to one. The caller's own calls report the cause.

@@ -15,6 +15,7 @@ export interface Reply {
 export class Exchange implements Dispatcher.DispatchHandlers {
   /** Whether any of the request may have left this process. */
   sent = false;
+  startedAt = 0;
   connection: Connection | undefined;
   #report: ((outcome: Reply | Error) => void) | undefined;
   #status = 0;
@@ -32,6 +33,7 @@ export class Exchange implements Dispatcher.DispatchHandlers {
   start(connection: Connection): void {
     const { method, path, body, endless } = this.request;
     this.connection = connection;
+    this.startedAt = performance.now();
     connection.send(method, path, body, endless ? 'text/event-stream' : 'application/json', this);
   }
 

@@ -17,6 +17,8 @@ export class Node {
   down = false;
   /** False for a node that is draining or absent. */
   active = true;
+  /** How long its answers have lately taken. */
+  usualMs = 0;
   readonly #trust: Trust;
   readonly #idle: Connection[] = [];
   readonly #running = new Set<Exchange>();
@@ -71,7 +73,9 @@ export class Node {
     else connection?.destroy();
     this.#running.delete(exchange);
     this.#waiting.delete(exchange);
-    if (!this.#brief.delete(exchange) || this.#waiting.size === 0) return;
+    if (!this.#brief.delete(exchange)) return;
+    if (reusable) this.usualMs += (performance.now() - exchange.startedAt - this.usualMs) / 16;
+    if (this.#waiting.size === 0) return;
     const next = this.#turns.next().value;
     if (next && this.#waiting.delete(next)) this.send(next);
   }
