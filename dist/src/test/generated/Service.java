@@ -72,10 +72,10 @@ final class Service {
         same(2L, api.resetPosition(T, "p", null, "beginning", null).getVersion());
         same(3L, api.listPositions(T, null, null).getPositions().getFirst().getLag());
         same(true, api.deletePosition(T, "p").getDeleted());
-        var batch = api.nextBatch(T, "g", null, null, null, null, null, null, null, new Ticket());
+        var batch = api.nextBatch(T, "g", new Ticket(), null, null, null, null, null, null, null);
         same(3, batch.getEvents().size());
-        api.leaveGroup(T, "g", null, null, new Ticket().ticket(batch.getTicket()));
-        same(List.of(), api.nextBatch(T, "g", null, 0, null, null, null, null, null, new Ticket()).getEvents());
+        api.leaveGroup(T, "g", new Ticket().ticket(batch.getTicket()), null, null);
+        same(List.of(), api.nextBatch(T, "g", new Ticket(), null, 0, null, null, null, null, null).getEvents());
     }
 
     private static DefaultApi api(String key) {
