@@ -87,6 +87,7 @@ So did one run of a minute on three nodes, one of them of `dd38d47e`, with a Jav
 |---|---|---|
 | A worker that `shutdownNow` stopped never left. | `close` read the position with a wait that the interrupt ended. | It sets the interrupt aside until it has left. |
 | Short runs all read the same shard. | The saved cursor never took the worker's turn among the shards. | It does, also for a batch that is handled in part. |
+| So did short runs of `read --follow --position`. | A follower begins with the shard that answers first. | With `--limit`, the command reads its backlog by pages, unless one takes over a second. |
 | A followed position with a filter never moved. | Only a printed event moved it. | A follower's batch says that it passed other types. Saving every new cursor would never rest, since a save moves it. |
 
 ## HTTP

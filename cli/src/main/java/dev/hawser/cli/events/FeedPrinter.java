@@ -111,22 +111,46 @@ final class FeedPrinter {
     }
 
     private void printBatches(@Nullable String cursor, long from) {
-        try (Follower follower = feeds.follow(scope, cursor)) {
-            while (left > 0) {
-                FeedBatch batch = follower.next(BEAT);
-                List<StoredEvent> events = batch.events();
-                int first = (int) events.stream().takeWhile(event -> event.version() < from).count();
-                int end = first + (int) Math.min(left, events.size() - first);
-                // A cursor over every shard is larger than most events, so there only a batch's last line has one.
-                deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
-                        i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
-                if (position != null && end == events.size() && batch.isProgress()) {
-                    position.delivered(batch.cursor());
+        // A follower begins with the quickest shard, which short runs would never get past. Pages take the shards in turn.
+        String start = position != null && left < Long.MAX_VALUE ? printBacklog(cursor) : cursor;
+        if (left > 0) {
+            try (Follower follower = feeds.follow(scope, start)) {
+                while (left > 0) {
+                    printBatch(follower.next(BEAT), from);
+                    note(trouble(follower));
                 }
-                left -= end - first;
-                note(trouble(follower));
             }
         }
+    }
+
+    /** Returns where to follow from. */
+    private @Nullable String printBacklog(@Nullable String cursor) {
+        String at = cursor;
+        for (boolean more = true; more && left > 0;) {
+            // A page waits for every shard. If one is slow or refuses, the follower reads on without it, or says why not.
+            FeedBatch page = feeds.pageAsync(scope, at, pageSize()).orTimeout(BEAT.toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> null).join();
+            if (page == null) {
+                break;
+            }
+            printBatch(page, 0);
+            at = page.cursor();
+            more = page.more();
+        }
+        return at;
+    }
+
+    private void printBatch(FeedBatch batch, long from) {
+        List<StoredEvent> events = batch.events();
+        int first = (int) events.stream().takeWhile(event -> event.version() < from).count();
+        int end = first + (int) Math.min(left, events.size() - first);
+        // A cursor over every shard is larger than most events, so there only a batch's last line has one.
+        deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
+                i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
+        if (position != null && end == events.size() && batch.isProgress()) {
+            position.delivered(batch.cursor());
+        }
+        left -= end - first;
     }
 
     /** Prints a worker's share, a line for each event, until {@code finished} says so. That is told whether the worker is idle, and asked once a beat if not. */

@@ -4,6 +4,7 @@ import static dev.hawser.cli.events.CommandedCluster.meanwhile;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,6 +31,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -85,16 +87,33 @@ class ReadFeedTest {
     @Test
     void aFollowedPositionMovesPastEventsOfOtherTypes() throws Exception {
         hawser(0, "tenant", "create", "sifted");
-        client.append("sifted", "s", List.of(event(1), event(2)));
+        hawser(0, "read", "sifted", "--position", "p");
         CompletableFuture<String> read = CommandedCluster.meanwhile(() -> hawser(0, "read", "sifted", "--raw",
                 "--follow", "--position", "p", "--type", "Wanted", "--limit", "1"));
         Positions positions = Feeds.of(client).positions("sifted");
-        while (positions.status("p") == null) {
-            Thread.sleep(50);
+        for (int other = 1; other <= 2; other++) {
+            client.append("sifted", "s", List.of(event(other)));
+            assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+                while (positions.status("p").lag().events() > 0) {
+                    Thread.sleep(50);
+                }
+            });
         }
-        assertEquals(0, positions.status("p").lag().events());
         client.append("sifted", "s", List.of(Events.json("Wanted", "3")));
         assertEquals("3", read.join());
+    }
+
+    @Test
+    void shortRunsOfAFollowedPositionTakeTheShardsInTurn() {
+        hawser(0, "tenant", "create", "turns", "--shards", "4");
+        for (int stream = 0; stream < 16; stream++) {
+            client.append("turns", "s" + stream, Stream.generate(() -> event(7)).limit(20).toList());
+        }
+        // No shard gets past its first stream, so a stream stands for its shard.
+        assertEquals(4, IntStream.range(0, 16)
+                .mapToObj(_ -> hawser(0, "read", "turns", "--follow", "--position", "p", "--limit", "1").split("\t",
+                        -1)[1])
+                .distinct().limit(4).count());
     }
 
     @Test
