@@ -27,6 +27,7 @@
     <module>node</module>
     <module>cli</module>
     <module>lab</module>
+    <module>kafka</module>
     <module>sim</module>
     <module>microbench</module>
     <module>bench</module>

@@ -1,0 +1,57 @@
+package dev.hawser.kafka;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.StoredEvent;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.header.ConnectHeaders;
+import org.apache.kafka.connect.header.Headers;
+import org.apache.kafka.connect.source.SourceRecord;
+
+/** Makes a Kafka record of an event. Its key is the stream, so that a stream keeps its order in one partition. */
+final class EventMapper {
+    static final String PLACEHOLDERS = "{tenant} and {type}";
+
+    private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+    private static final String TENANT = "hawser.tenant";
+    private static final String STREAM = "hawser.stream";
+    private static final String VERSION = "hawser.version";
+
+    private final Template<StoredEvent> topic;
+
+    EventMapper(String topic) {
+        this.topic = new Template<>(topic, EventMapper::field);
+    }
+
+    /** Throws {@link IllegalArgumentException} if no event would give a name that Kafka takes. */
+    static void requireTopic(String text) {
+        StoredEvent plainest = new StoredEvent("a", "a", 1, 1, 0, Event.json("a", "a", "1"));
+        if (!TOPIC.matcher(new EventMapper(text).topic.fill(plainest)).matches()) {
+            throw new IllegalArgumentException(
+                    "a topic's name has 1 to 249 ASCII letters, digits, dots, underscores and hyphens");
+        }
+    }
+
+    private static Function<StoredEvent, String> field(String name) {
+        return switch (name) {
+            case "tenant" -> StoredEvent::tenant;
+            case "type" -> stored -> stored.event().type();
+            default -> throw new IllegalArgumentException(
+                    "there is no placeholder {" + name + "}; there are " + PLACEHOLDERS);
+        };
+    }
+
+    SourceRecord map(StoredEvent stored, Map<String, String> offset) {
+        Event event = stored.event();
+        Headers headers = new ConnectHeaders().addString(TENANT, stored.tenant()).addString(STREAM, stored.stream())
+                .addString(VERSION, Long.toString(stored.version())).addString("hawser.id", event.id())
+                .addString("hawser.type", event.type()).addString("hawser.format", event.json() ? "json" : "binary");
+        if (event.hasMetadata()) {
+            headers.addString("hawser.metadata", event.metadataText());
+        }
+        return new SourceRecord(CursorOffset.PARTITION, offset, topic.fill(stored), null, Schema.STRING_SCHEMA,
+                stored.stream(), Schema.BYTES_SCHEMA, event.data(), stored.timeMillis(), headers);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.hawser.kafka;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.feed.FeedBatch;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Follower;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a feed as Kafka records. It waits out any outage, and stops at any refusal. */
+final class FeedReader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+    /** Connect can pause or stop a task only between its polls. */
+    private static final Duration WAIT = Duration.ofMillis(500);
+    private static final long WARNING_GAP_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final FeedScope scope;
+    private final EventMapper mapper;
+    private final boolean acceptLoss;
+    private final @Nullable String start;
+    private final HawserClient client;
+    private @Nullable Follower follower;
+    private long warnedAt = System.nanoTime() - WARNING_GAP_NANOS;
+
+    /** @param start a cursor, or null for the beginning */
+    FeedReader(AbstractConfig config, @Nullable String start) {
+        this.start = start;
+        scope = new FeedScope(config.getString(Settings.TENANT), config.getString(Settings.STREAM))
+                .withTypes(config.getList(HawserSourceConnector.TYPES).toArray(String[]::new));
+        mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC));
+        acceptLoss = config.getBoolean(HawserSourceConnector.ACCEPT_LOSS);
+        client = Settings.connect(config);
+    }
+
+    /** The next records, or none after a short wait. */
+    List<SourceRecord> next() {
+        try {
+            if (follower == null) {
+                follower = follow();
+            }
+            FeedBatch batch = follower.next(WAIT);
+            warnOf(follower.trouble());
+            return IntStream.range(0, batch.events().size())
+                    .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i))).toList();
+        } catch (HawserException e) {
+            if (!e.code().isPassing()) {
+                throw new ConnectException(
+                        "Hawser refuses the feed with " + e.code().code() + ": " + e.getMessage() + advice(e.code()),
+                        e);
+            }
+            warnOf(e.failure());
+            return List.of();
+        }
+    }
+
+    private Follower follow() {
+        Feeds feeds = Feeds.of(client);
+        if (!acceptLoss || start == null) {
+            return feeds.follow(scope, start);
+        }
+        String cursor = feeds.acceptLoss(scope, start);
+        if (feeds.isBehind(scope, cursor, start)) {
+            LOG.warn("Going on from where a restore cut Hawser's log. Kafka may hold events that Hawser has lost.");
+        }
+        return feeds.follow(scope, cursor);
+    }
+
+    private static String advice(ErrorCode code) {
+        return switch (code) {
+            case BAD_TOKEN -> ". To follow another feed, reset this connector's offsets or create another connector.";
+            case LOST_IN_RESTORE -> ". Kafka may hold events that Hawser has lost. To go on, set "
+                    + HawserSourceConnector.ACCEPT_LOSS + " to true.";
+            default -> "";
+        };
+    }
+
+    private void warnOf(Reply.@Nullable Failure trouble) {
+        if (trouble != null && System.nanoTime() - warnedAt >= WARNING_GAP_NANOS) {
+            warnedAt = System.nanoTime();
+            LOG.warn("Cannot read all of Hawser's feed just now, and will keep trying: {}", trouble.message());
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

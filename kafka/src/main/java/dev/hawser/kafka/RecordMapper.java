@@ -1,0 +1,195 @@
+package dev.hawser.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.text.JsonText;
+import dev.hawser.client.text.NotText;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.header.Header;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an event of a Kafka record. The same record always gives the same event, so Hawser knows a redelivery. */
+final class RecordMapper {
+    static final String PLACEHOLDERS = "{key}, {topic}, {partition} and {header.NAME}";
+
+    private static final String HEADER = "header.";
+    /** Leaves room in an id for the three numbers that follow. */
+    private static final int LONGEST_TOPIC = 200;
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final JsonConverter STRUCTURES = new JsonConverter();
+
+    static {
+        STRUCTURES.configure(
+                Map.of("schemas.enable", false, "decimal.format", "NUMERIC", "replace.null.with.default", false),
+                false);
+    }
+
+    /** A record's event, and where it goes. */
+    record Write(SinkRecord record, String tenant, String stream, Event event) {}
+
+    private final Template<SinkRecord> tenant;
+    private final Template<SinkRecord> stream;
+    private final Template<SinkRecord> type;
+    private final boolean json;
+
+    RecordMapper(AbstractConfig config) {
+        tenant = template(config.getString(Settings.TENANT));
+        stream = template(config.getString(Settings.STREAM));
+        type = template(config.getString(HawserSinkConnector.TYPE));
+        json = config.getString(HawserSinkConnector.FORMAT).equals(HawserSinkConnector.JSON);
+    }
+
+    static Template<SinkRecord> template(String text) {
+        return new Template<>(text, RecordMapper::field);
+    }
+
+    private static Function<SinkRecord, String> field(String name) {
+        if (name.startsWith(HEADER) && name.length() > HEADER.length()) {
+            String key = name.substring(HEADER.length());
+            return record -> {
+                Header header = record.headers().lastWithName(key);
+                return text(name, header == null ? null : bytes(header.schema(), header.value()));
+            };
+        }
+        return switch (name) {
+            case "key" -> record -> text(name, bytes(record.keySchema(), record.key()));
+            case "topic" -> SinkRecord::topic;
+            case "partition" -> record -> String.valueOf(record.originalKafkaPartition());
+            default -> throw new IllegalArgumentException(
+                    "there is no placeholder {" + name + "}; there are " + PLACEHOLDERS);
+        };
+    }
+
+    private static String text(String placeholder, byte @Nullable [] bytes) {
+        if (bytes == null) {
+            throw new DataException("the connector's settings use {" + placeholder + "}, and this record has none");
+        }
+        String problem = NotText.problem(bytes);
+        if (problem != null) {
+            throw new DataException("the record's {" + placeholder + "} cannot be part of a name: it is " + problem);
+        }
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    boolean recordsChooseTenant() {
+        return !tenant.isConstant();
+    }
+
+    /** Throws {@link DataException} for a record that no cluster would take. */
+    Write map(SinkRecord record) {
+        byte[] data = bytes(record.valueSchema(), record.value());
+        if (data == null) {
+            data = (json ? "null" : "").getBytes(StandardCharsets.UTF_8);
+        }
+        Write write = new Write(record, tenant.fill(record), stream.fill(record),
+                new Event(id(record), type.fill(record), data, json, metadata(record)));
+        refuseFor(Limits.nameProblem("tenant name", write.tenant));
+        Reply.Failure refusal = Limits.check(
+                new Request.Append("", write.tenant, write.stream, Request.Append.ANY_VERSION, List.of(write.event)));
+        refuseFor(refusal == null ? Limits.newStreamProblem(write.stream) : refusal.message());
+        String notJson = json ? JsonText.problem(data) : null;
+        if (notJson != null) {
+            throw new DataException("the value is not JSON: " + notJson + "; to store other values, set "
+                    + HawserSinkConnector.FORMAT + " to binary");
+        }
+        return write;
+    }
+
+    private static void refuseFor(@Nullable String problem) {
+        if (problem != null) {
+            throw new DataException(problem);
+        }
+    }
+
+    /**
+     * Stored events have these ids, so the form can never change. The timestamp tells a record from the one at the same
+     * offset of an earlier topic with the same name.
+     */
+    private static String id(SinkRecord record) {
+        String topic = record.originalTopic();
+        if (topic.length() > LONGEST_TOPIC) {
+            topic = "#" + UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8));
+        }
+        return topic + ":" + record.originalKafkaPartition() + ":" + record.originalKafkaOffset()
+                + (record.timestamp() == null ? "" : ":" + record.timestamp());
+    }
+
+    private static byte[] metadata(SinkRecord record) {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (JsonGenerator out = JSON.createGenerator(text)) {
+            out.writeStartObject();
+            out.writeObjectFieldStart("kafka");
+            out.writeStringField("topic", record.originalTopic());
+            out.writeNumberField("partition", record.originalKafkaPartition());
+            out.writeNumberField("offset", record.originalKafkaOffset());
+            if (record.timestamp() != null) {
+                out.writeNumberField("timestamp", record.timestamp());
+            }
+            writeBytes(out, "key", bytes(record.keySchema(), record.key()));
+            if (!record.headers().isEmpty()) {
+                out.writeArrayFieldStart("headers");
+                for (Header header : record.headers()) {
+                    out.writeStartObject();
+                    out.writeStringField("name", header.key());
+                    writeBytes(out, "value", bytes(header.schema(), header.value()));
+                    out.writeEndObject();
+                }
+                out.writeEndArray();
+            }
+            if (record.value() == null) {
+                out.writeBooleanField("tombstone", true);
+            }
+            out.writeEndObject();
+            out.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toByteArray();
+    }
+
+    private static void writeBytes(JsonGenerator out, String name, byte @Nullable [] bytes) throws IOException {
+        if (bytes == null) {
+            out.writeNullField(name);
+        } else if (NotText.problem(bytes) == null) {
+            out.writeStringField(name, new String(bytes, StandardCharsets.UTF_8));
+        } else {
+            out.writeBinaryField(name + "_base64", bytes);
+        }
+    }
+
+    /** What a converter gave: bytes and text as they are, and anything else as JSON. */
+    private static byte @Nullable [] bytes(@Nullable Schema schema, @Nullable Object value) {
+        if (value == null) {
+            return null;
+        } else if (value instanceof byte[] bytes) {
+            return bytes;
+        } else if (value instanceof ByteBuffer buffer) {
+            byte[] bytes = new byte[buffer.remaining()];
+            buffer.duplicate().get(bytes);
+            return bytes;
+        } else if (value instanceof String text) {
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+                throw new DataException("the record has text that is not valid Unicode");
+            }
+            return text.getBytes(StandardCharsets.UTF_8);
+        }
+        return STRUCTURES.fromConnectData("", schema, value);
+    }
+}

@@ -1,0 +1,195 @@
+package dev.hawser.kafka;
+
+import static dev.hawser.kafka.Await.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.StoredEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+
+class SinkIT extends Rig {
+    private final long time = System.currentTimeMillis();
+    /** Of the test's tenant, topic and connector. */
+    private String name;
+
+    @BeforeEach
+    void create(TestInfo test) throws Exception {
+        name = test.getTestMethod().orElseThrow().getName();
+        hawser.createTenant(name, 1);
+        broker.createTopic(name, 1);
+    }
+
+    @Test
+    void keysHeadersTimesAndTombstonesAreKept() throws Exception {
+        ProducerRecord<String, String> paid = new ProducerRecord<>(name, 0, time, "Zoë", "{\"cents\":  1.10}");
+        paid.headers().add("code", "007".getBytes(UTF_8)).add("code", new byte[]{-1, 0}).add("none", null);
+        broker.producer.send(paid).get();
+        broker.producer.send(new ProducerRecord<>(name, 0, time, "Zoë", (String) null)).get();
+        runSink(2, "hawser.stream=account-{key}", "transforms=route", "transforms.route.regex=.*",
+                "transforms.route.type=org.apache.kafka.connect.transforms.RegexRouter",
+                "transforms.route.replacement=Renamed");
+
+        String start = "{\"kafka\":{\"topic\":\"" + name + "\",\"partition\":0,\"offset\":";
+        String middle = ",\"timestamp\":" + time + ",\"key\":\"Zoë\",";
+        assertEquals(List.of(
+                Event.json(name + ":0:0:" + time, "Renamed", paid.value()).withMetadata(start + 0 + middle + """
+                        "headers":[{"name":"code","value":"007"},{"name":"code","value_base64":"/wA="},\
+                        {"name":"none","value":null}]}}"""),
+                Event.json(name + ":0:1:" + time, "Renamed", "null")
+                        .withMetadata(start + 1 + middle + "\"tombstone\":true}}")),
+                hawser.events(name).stream().map(StoredEvent::event).toList());
+        assertEquals("account-Zoë", hawser.events(name).getFirst().stream());
+    }
+
+    @Test
+    void aConvertersStructuresBecomeJson() throws Exception {
+        broker.send(name, "a", """
+                {"schema": {"type": "struct", "fields": [{"field": "cents", "type": "int64"},
+                  {"field": "note", "type": "string", "optional": true, "default": "none"}]},
+                 "payload": {"cents": 9007199254740993, "note": null}}""");
+        runSink(1, "value.converter=org.apache.kafka.connect.json.JsonConverter",
+                "value.converter.replace.null.with.default=false");
+        assertEquals(List.of("{\"cents\":9007199254740993,\"note\":null}"), hawser.data(name));
+    }
+
+    @Test
+    void theLongestTopicNameAndBinaryDataAreStored() throws Exception {
+        String topic = "t".repeat(249);
+        broker.createTopic(topic, 1);
+        broker.send(topic, null, "not JSON");
+        runSink(1, "topics=" + topic, "hawser.format=binary", "hawser.stream={topic}-{partition}");
+        assertEquals(List.of("not JSON"), hawser.data(name));
+        assertFalse(hawser.events(name).getFirst().event().json());
+    }
+
+    @Test
+    void aRedeliveryThatInterleavesPartitionsOtherwiseWritesOnlyWhatIsNew() throws Exception {
+        broker.createTopic("wide", 3);
+        for (int pass = 1; pass <= 2; pass++) {
+            for (int i = (pass - 1) * 600; i < pass * 600; i++) {
+                broker.producer.send(new ProducerRecord<>("wide", i % 3, "one-stream", "" + i));
+            }
+            broker.producer.flush();
+            runSink(pass * 600L, "topics=wide", "consumer.override.max.poll.records=" + (pass == 1 ? 70 : 500));
+            resetOffsets();
+        }
+        List<Integer> stored = hawser.data(name).stream().map(Integer::valueOf).toList();
+        for (int partition : List.of(0, 1, 2)) {
+            assertIterableEquals(IntStream.range(0, 1200).filter(i -> i % 3 == partition).boxed().toList(),
+                    stored.stream().filter(i -> i % 3 == partition).toList());
+        }
+    }
+
+    @Test
+    void aTopicThatIsMadeAgainIsNoRedelivery() throws Exception {
+        broker.producer.send(new ProducerRecord<>(name, 0, time, "a", "100")).get();
+        runSink(1);
+        resetOffsets();
+        broker.admin.deleteTopics(List.of(name)).all().get();
+        broker.createTopic(name, 1);
+        try (KafkaProducer<String, String> producer = broker.newProducer()) {
+            assertEquals(0, producer.send(new ProducerRecord<>(name, 0, time + 1, "a", "100")).get().offset());
+        }
+        runSink(1);
+        assertEquals(List.of("100", "100"), hawser.data(name));
+    }
+
+    @Test
+    void badRecordsGoToTheDeadLetterQueue() throws Exception {
+        hawser.client.append(name, "a", List.of(Event.json(name + ":0:1:" + time, name, "0")));
+        broker.send(name, "a", "1");
+        broker.producer.send(new ProducerRecord<>(name, 0, time, "a", "\"other content\"")).get();
+        broker.send(name, "a", "{");
+        broker.send(name, "a", "\"" + "x".repeat(1 << 20) + "\"");
+        ProducerRecord<String, String> heavy = new ProducerRecord<>(name, "a", "9");
+        heavy.headers().add("large", "x".repeat(17_000).getBytes(UTF_8));
+        broker.producer.send(heavy).get();
+        for (String key : new String[]{null, "", "..", "$hawser/position/x", "k".repeat(257)}) {
+            broker.send(name, key, "9");
+        }
+        broker.send(name, "a", "2");
+        runSink(11, withDeadLetters());
+
+        assertEquals(List.of("0", "1", "2"), hawser.data(name));
+        assertDeadLetters("other content", "not JSON", "1048576 bytes", "16384 bytes",
+                "{key}, and this record has none",
+                "is empty", "cannot be '..'", "reserved", "longer than 256");
+    }
+
+    @Test
+    void aRecordThatNamesAnUnknownTenantIsBad() throws Exception {
+        for (String tenant : List.of("nobody", name, "nobody", name)) {
+            ProducerRecord<String, String> record = new ProducerRecord<>(name, "a", "1");
+            record.headers().add("tenant", tenant.getBytes(UTF_8));
+            broker.producer.send(record).get();
+        }
+        runSink(4, withDeadLetters("hawser.tenant={header.tenant}"));
+        assertEquals(List.of("1", "1"), hawser.data(name));
+        assertDeadLetters("offset 0 of", "offset 2 of");
+    }
+
+    @Test
+    void aWrongCredentialStopsEvenATolerantTask() throws Exception {
+        broker.send(name, "a", "1");
+        worker.put(name, hawser.sink(name, withDeadLetters("hawser.tenant=nobody")));
+        worker.awaitFailure(name, "forbidden in the tenant 'nobody'");
+        assertEquals(0, broker.committedBy(name));
+    }
+
+    @Test
+    void aBadRecordStopsTheTaskUntilItIsTolerated() throws Exception {
+        for (String value : List.of("1", "{", "2")) {
+            broker.send(name, "a", value);
+        }
+        worker.put(name, hawser.sink(name));
+        worker.awaitFailure(name, "offset 1 of " + name + "-0: the value is not JSON");
+        assertEquals(List.of("1"), hawser.data(name));
+        assertTrue(broker.committedBy(name) <= 1);
+
+        runSink(3, "errors.tolerance=all");
+        assertEquals(List.of("1", "2"), hawser.data(name));
+        assertTrue(worker.process.log().contains("is all. Hawser cannot store the record at offset 1 of " + name));
+    }
+
+    private void runSink(long records, String... changes) throws Exception {
+        worker.put(name, hawser.sink(name, changes));
+        worker.resume(name);
+        eventually(() -> assertEquals(records, broker.committedBy(name), worker.status(name).toString()));
+    }
+
+    private void resetOffsets() throws Exception {
+        worker.stop(name);
+        worker.call("DELETE", "/connectors/" + name + "/offsets", null);
+    }
+
+    private String[] withDeadLetters(String... more) {
+        List<String> changes = new ArrayList<>(List.of(more));
+        changes.addAll(List.of("errors.tolerance=all", "errors.deadletterqueue.topic.name=" + name + "-dead",
+                "errors.deadletterqueue.topic.replication.factor=1",
+                "errors.deadletterqueue.context.headers.enable=true",
+                "producer.override.max.request.size=4000000"));
+        return changes.toArray(String[]::new);
+    }
+
+    private void assertDeadLetters(String... causes) throws Exception {
+        List<String> messages = broker.read(name + "-dead", causes.length).stream().map(
+                record -> new String(record.headers().lastHeader("__connect.errors.exception.message").value(), UTF_8))
+                .toList();
+        assertEquals(causes.length, messages.size());
+        for (String cause : causes) {
+            assertEquals(1, messages.stream().filter(message -> message.contains(cause)).count(),
+                    cause + " in " + messages);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.hawser.kafka;
+
+import static dev.hawser.kafka.Await.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
+class SourceIT extends Rig {
+    @Test
+    void aRecordHasAllOfItsEvent() throws Exception {
+        hawser.createTenant("whole", 1);
+        hawser.append("whole", "other", "Paid", "0");
+        hawser.append("whole", "Zoë", "Viewed", "1");
+        hawser.client.append("whole", "Zoë", List.of(Event.json("pay-1", "Paid", "1.10").withMetadata("{\"a\": 1}")));
+        worker.put("whole", hawser.source("whole", "hawser.stream=Zoë", "hawser.types=Paid, Refunded",
+                "hawser.profile.file", "hawser.profile.text=" + Files.readString(Path.of(hawser.profile("whole")))));
+
+        ConsumerRecord<String, String> record = broker.read("whole-out", 1).getFirst();
+        assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
+        assertEquals(hawser.events("whole").getLast().timeMillis(), record.timestamp());
+        assertEquals(
+                Map.of("hawser.tenant", "whole", "hawser.stream", "Zoë", "hawser.version", "2", "hawser.id", "pay-1",
+                        "hawser.type", "Paid", "hawser.format", "json", "hawser.metadata", "{\"a\": 1}"),
+                Stream.of(record.headers().toArray())
+                        .collect(Collectors.toMap(Header::key, header -> new String(header.value(), UTF_8))));
+    }
+
+    @Test
+    void allTenantsAreFollowedFromAGivenCursor() throws Exception {
+        hawser.createTenant("north", 1);
+        hawser.append("north", "a", "Paid", "1");
+        hawser.admin("credential", "create", "--all-tenants", "--read", "--out", hawser.profile("all"));
+        worker.put("all",
+                hawser.source("all", "hawser.tenant", "hawser.all.tenants=true", "hawser.topic={tenant}.{type}",
+                        "hawser.start.cursor=" + Feeds.of(hawser.client).end(FeedScope.ofAllTenants())));
+        hawser.append("north", "a", "Paid", "2");
+        hawser.createTenant("south", 1);
+        hawser.append("south", "a", "Paid", "3");
+        assertValues("north.Paid", "2");
+        assertValues("south.Paid", "3");
+    }
+
+    @Test
+    void anotherFeedsOffsetIsRefusedUntilItIsReset() throws Exception {
+        for (String tenant : List.of("1", "2")) {
+            hawser.createTenant(tenant, 1);
+            hawser.append(tenant, "a", "Paid", tenant);
+        }
+        worker.put("turned", hawser.source("1"));
+        assertValues("1-out", "1");
+        worker.put("turned", hawser.source("2"));
+        worker.awaitFailure("turned", "reset this connector's offsets");
+        worker.stop("turned");
+        worker.call("DELETE", "/connectors/turned/offsets", null);
+        worker.resume("turned");
+        assertValues("2-out", "2");
+    }
+
+    @Test
+    void anEventThatKafkaRefusesIsNotSkipped() throws Exception {
+        hawser.createTenant("large", 1);
+        String large = "x".repeat(Limits.APPEND_BYTES);
+        hawser.append("large", "a", "Paid", "1");
+        try (ConnectWorker plain = new ConnectWorker(dir.resolve("plain"), broker, QUICK_JVM, false)) {
+            plain.put("large", hawser.source("large"));
+            eventually(
+                    () -> assertEquals(1, plain.call("GET", "/connectors/large/offsets", null).get("offsets").size()));
+            hawser.client.append("large", "a", List.of(Event.binary("large", "Scanned", large.getBytes(UTF_8))));
+            plain.awaitFailure("large", "max.request.size");
+            hawser.append("large", "a", "Paid", "3");
+            plain.put("large", hawser.source("large", "producer.override.max.request.size=2000000"));
+            assertValues("large-out", "1", large, "3");
+        }
+    }
+
+    @Test
+    void aRestoreThatLostCopiedEventsStopsTheTaskUntilThatIsAccepted() throws Exception {
+        String vault = dir.resolve("vault").toString();
+        String admin;
+        try (Hawser live = new Hawser(dir.resolve("live"), "cluster", "up", "--nodes", "1", "--shards", "1",
+                "--archive", vault)) {
+            admin = live.cluster.adminProfile().toString();
+            live.createTenant("cut", 1);
+            live.append("cut", "a", "Paid", "1");
+            worker.put("cut", live.source("cut"));
+            assertValues("cut-out", "1");
+            live.admin("archive", "flush");
+            assertEquals(0, new ProcessBuilder("cp", "-a", vault, vault + "-kept").start().waitFor());
+            live.append("cut", "a", "Paid", "2");
+            assertValues("cut-out", "1", "2");
+        }
+        try (Hawser restored = new Hawser(dir.resolve("restored"), "cluster", "restore", "--archive", vault + "-kept",
+                "--accept-loss", "--profile", admin)) {
+            restored.append("cut", "a", "Paid", "3");
+            restored.admin("credential", "create", "cut", "--out", restored.profile("cut"));
+            worker.put("cut", restored.source("cut"));
+            worker.awaitFailure("cut", "set hawser.accept.loss to true");
+            worker.put("cut", restored.source("cut", "hawser.accept.loss=true"));
+            assertValues("cut-out", "1", "2", "3");
+            assertTrue(worker.process.log().contains("Going on from where a restore cut"));
+        }
+    }
+
+    private static void assertValues(String topic, String... values) throws Exception {
+        assertEquals(List.of(values), broker.read(topic, values.length).stream().map(ConsumerRecord::value).toList());
+    }
+}
