@@ -21,6 +21,8 @@ final class BatchWriter {
         }
     }
 
+    private static final int GROWTH = 8;
+
     private final RecordMapper mapper;
     private final Supplier<Importer> importers;
     private final boolean tolerant;
@@ -52,32 +54,40 @@ final class BatchWriter {
                 }
             }
         }
-        while (true) {
+        bad.addAll(0, storeAll(writes));
+        return tolerant || bad.isEmpty() ? bad : bad.subList(0, 1);
+    }
+
+    /** Returns those that the cluster refuses. After each it sends few at a time, so that many refusals stay cheap. */
+    private List<BadRecord> storeAll(List<Write> writes) throws InterruptedException {
+        List<BadRecord> bad = new ArrayList<>();
+        List<Write> rest = writes;
+        int most = writes.size();
+        while (!rest.isEmpty() && (tolerant || bad.isEmpty())) {
+            int count = Math.min(most, rest.size());
             try {
-                store(writes);
-                return bad;
+                store(rest.subList(0, count));
+                rest = rest.subList(count, rest.size());
+                most = count * GROWTH;
             } catch (Importer.RefusedException refusal) {
-                List<Write> rest = writes.subList((int) refusal.number(), writes.size());
-                Write refused = rest.get(0);
+                int at = (int) refusal.number();
+                String tenant = rest.get(at).tenant();
                 ErrorCode code = refusal.failure().code();
-                String cause = code.code() + " in the tenant '" + refused.tenant() + "': " + refusal.getMessage();
+                String cause = code.code() + " in the tenant '" + tenant + "': " + refusal.getMessage();
                 if (!blamesRecord(code)) {
                     throw new ConnectException("Hawser refuses this connector's writes with " + cause, refusal);
                 }
-                if (!tolerant) {
-                    return List.of(new BadRecord(refused.record(), cause));
+                bad.add(new BadRecord(rest.get(at).record(), cause));
+                rest = rest.subList(at + 1, rest.size());
+                if (isAboutTenant(code)) {
+                    rest.stream().filter(write -> write.tenant().equals(tenant))
+                            .forEach(write -> bad.add(new BadRecord(write.record(), cause)));
+                    rest = rest.stream().filter(write -> !write.tenant().equals(tenant)).toList();
                 }
-                bad.add(new BadRecord(refused.record(), cause));
-                writes = new ArrayList<>();
-                for (Write write : rest.subList(1, rest.size())) {
-                    if (isAboutTenant(code) && write.tenant().equals(refused.tenant())) {
-                        bad.add(new BadRecord(write.record(), cause));
-                    } else {
-                        writes.add(write);
-                    }
-                }
+                most = GROWTH;
             }
         }
+        return bad;
     }
 
     /** A refusal that every record would get must stop the task, or the whole topic would pass for bad records. */

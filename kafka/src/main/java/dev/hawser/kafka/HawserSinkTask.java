@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -18,16 +20,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Returns from each {@link #put} only when Hawser holds its records. So Connect may commit any offset that it has
- * delivered, and a rebalance finds nothing to flush or drop.
- */
+/** Stores the records that Connect delivers, and lets it commit only the offsets of those that Hawser holds. */
 public final class HawserSinkTask extends SinkTask {
     private static final Logger LOG = LoggerFactory.getLogger(HawserSinkTask.class);
     /** After this the batch goes back to Connect, which keeps the consumer in its group, and offers the batch again. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final long RETRY_MILLIS = 500;
 
+    private final Batcher batcher = new Batcher(this::store);
     private @Nullable HawserClient client;
     private @Nullable BatchWriter writer;
     private boolean tolerant;
@@ -48,6 +48,24 @@ public final class HawserSinkTask extends SinkTask {
 
     @Override
     public void put(Collection<SinkRecord> records) {
+        batcher.add(records, System.nanoTime());
+        if (!batcher.isEmpty()) {
+            // Ends Connect's next poll at once if no more records are waiting.
+            context.timeout(1);
+        }
+    }
+
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> delivered) {
+        return batcher.committable(delivered);
+    }
+
+    @Override
+    public void close(Collection<TopicPartition> partitions) {
+        batcher.drop(partitions);
+    }
+
+    private void store(Collection<SinkRecord> records) {
         try {
             Objects.requireNonNull(writer).write(records).forEach(this::report);
         } catch (OutcomeUnknownException e) {

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Times each connector on a backlog. It runs only when it is named: docs/using/kafka.md has the command. */
 class Throughput {
     private static final List<String> JVM = List.of("-Xmx1g", "-Xms1g");
-    /** Each is records, keys, bytes in a record, sink tasks, and records in a poll. The first warms the JVMs up. */
-    private static final String LOADS = System.getProperty("loads", "400000,400000,200,1,500 600000,10,200,1,500"
-            + " 400000,400000,200,1,500 150000,10,2000,1,500 150000,150000,2000,1,500");
+    /** Each is records, keys, bytes in a record, and sink tasks. The first warms the JVMs up. */
+    private static final String LOADS = System.getProperty("loads", "400000,400000,200,1 600000,10,200,1"
+            + " 400000,400000,200,1 150000,10,2000,1 150000,150000,2000,1");
 
     @Test
     void run(@TempDir Path dir) throws Exception {
@@ -35,13 +35,13 @@ class Throughput {
                 fill(broker, name, records, Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
 
                 worker.put(name,
-                        hawser.sink(name, "tasks.max=" + parts[3], "consumer.override.max.poll.records=" + parts[4]));
+                        hawser.sink(name, "tasks.max=" + parts[3]));
                 long sink = rate(records, () -> broker.committedBy(name));
 
                 broker.createTopic(name + "-out", 4);
                 try (KafkaConsumer<String, String> consumer = broker.consumer(name + "-out")) {
                     worker.put(name + "-out",
-                            hawser.source(name, "producer.override.batch.size=" + Integer.getInteger("batch", 16384)));
+                            hawser.source(name));
                     AtomicLong read = new AtomicLong();
                     long source = rate(records, () -> read.addAndGet(drain(consumer)));
                     System.out.printf("%s: sink %d/s, source %d/s%n", load, sink, source);
