@@ -54,12 +54,13 @@ class KillsIT extends Rig {
         hawser.cluster.kill(1);
         awaitRound(rounds);
 
-        // With no majority, both connectors are in the middle of their work when the worker dies.
+        // With no majority, the worker dies holding records that it could not store, and starts again in the outage.
         hawser.cluster.kill(2);
-        eventually(() -> assertTrue(worker.process.log().contains("Cannot read all of Hawser's feed")));
+        awaitLog(worker.process.log().length(), "Hawser takes no writes");
         worker.process.kill();
+        int logged = worker.process.log().length();
         worker.process.start();
-        eventually(() -> assertTrue(worker.process.log().contains("Hawser takes no writes")));
+        awaitLog(logged, "Cannot read all of Hawser's feed");
         hawser.cluster.up(progress -> {});
         awaitRound(rounds);
 
@@ -71,6 +72,10 @@ class KillsIT extends Rig {
             process.start();
             awaitRound(rounds);
         }
+    }
+
+    private static void awaitLog(int from, String text) throws Exception {
+        eventually(() -> assertTrue(worker.process.log().substring(from).contains(text), text));
     }
 
     private Void produce() throws Exception {

@@ -1,6 +1,5 @@
 package dev.hawser.kafka;
 
-import static dev.hawser.kafka.Await.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -75,15 +74,16 @@ class SourceIT extends Rig {
         hawser.createTenant("large", 1);
         String large = "x".repeat(Limits.APPEND_BYTES);
         hawser.append("large", "a", "Paid", "1");
+        hawser.client.append("large", "a", List.of(Event.binary("large", "Scanned", large.getBytes(UTF_8))));
         try (ConnectWorker plain = new ConnectWorker(dir.resolve("plain"), broker, QUICK_JVM, false)) {
             plain.put("large", hawser.source("large"));
-            eventually(
-                    () -> assertEquals(1, plain.call("GET", "/connectors/large/offsets", null).get("offsets").size()));
-            hawser.client.append("large", "a", List.of(Event.binary("large", "Scanned", large.getBytes(UTF_8))));
             plain.awaitFailure("large", "max.request.size");
             hawser.append("large", "a", "Paid", "3");
-            plain.put("large", hawser.source("large", "producer.override.max.request.size=2000000"));
-            assertValues("large-out", "1", large, "3");
+            plain.put("large", hawser.source("large", "producer.override.max.request.size=1100000"));
+            // This worker promises only at least once.
+            assertEquals(List.of(1, large.length()), broker
+                    .read("large-out", records -> !records.isEmpty() && records.getLast().value().equals("3")).stream()
+                    .map(record -> record.value().length()).distinct().toList());
         }
     }
 
