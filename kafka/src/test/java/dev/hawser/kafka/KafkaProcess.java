@@ -22,7 +22,8 @@ final class KafkaProcess implements AutoCloseable {
     KafkaProcess(Path log, List<String> jvmOptions, String... mainAndArguments) throws IOException {
         this.log = log;
         List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java",
-                "--enable-native-access=ALL-UNNAMED", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
+                "--enable-native-access=ALL-UNNAMED", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true"));
         command.addAll(jvmOptions);
         command.addAll(List.of(mainAndArguments));
         builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile()));
@@ -30,7 +31,7 @@ final class KafkaProcess implements AutoCloseable {
                 .filter(entry -> entry.endsWith(".jar") && !HAWSERS.matcher(new File(entry).getName()).find())
                 .collect(Collectors.joining(":")));
         start();
-        Runtime.getRuntime().addShutdownHook(new Thread(this::kill));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
     }
 
     void start() throws IOException {
