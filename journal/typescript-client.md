@@ -35,7 +35,10 @@ does nothing stays below the target on these cores. It needs a request that carr
 
 A short deadline cannot tell a frozen node from a long poll or a slow page. So a node that has requests and is silent for 100 ms gets `GET /healthz`, and 200 ms
 later its requests go elsewhere. Silence is counted in timer ticks, so a handler that blocks the process does not make every node look dead. Requests stay
-if no other node is up, and a node earns more time by its probes' usual delay, so a slow link does not end every try.
+if no other node is up, and a busy node earns more time by its probes' usual delay.
+
+That was too little for a distant cluster, whose handshakes were given up one after another. A node now also gets three times its quickest answer. Through a proxy
+that delays bytes, a client's first append went from 1.5 to 0.65 s at a round trip of 200 ms, and from 7.4 to 1.8 s at 600 ms.
 
 Probes do not find a healthy node that is passing an append to a frozen one. The first build asked a second node after 1 s, and in one freeze of three the slowest append
 took 1,023 ms. It now asks after 500 ms plus three times the node's usual answer, and the slowest of three freezes was 522 ms. The second part keeps a

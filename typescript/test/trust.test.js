@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { connect } from '@hawser/client';
-import { clientFor, startCluster, until } from './support/cluster.js';
+import { clientFor, range, startCluster, until } from './support/cluster.js';
 import { standIn } from './support/stand-in.js';
 
 const cluster = await startCluster(4, 4, '--replicas', 3);
@@ -85,7 +85,9 @@ test('a node that the cluster no longer lists is left, though the files still tr
     );
   const nodes = { 1: await serves(1), 2: await serves(2) };
   const client = await clientFor(t, { profile, nodes: [nodes[1].url, nodes[2].url], timeoutMs: 2000 });
-  await until(async () => (await Promise.allSettled([head(client), head(client)])).every(({ value }) => value === 2));
+  await until(async () =>
+    (await Promise.allSettled(range(8).map(() => head(client)))).every(({ value }) => value === 2),
+  );
   nodes[2].frozen = true;
   await assert.rejects(head(client), { code: 'unavailable' });
 });

@@ -8,6 +8,7 @@ import type { Request } from './request.js';
 
 /** A node that answers probes can still be cut off from its peers, so once it is this late another is asked too. */
 const SECOND_OPINION_MS = 500;
+const SLOW_LINK_BYTES_PER_MS = 250;
 const IMMEDIATE_RETRIES = 2;
 const LONGEST_PAUSE_MS = 500;
 /** What a node's `Retry-After` asks for. */
@@ -57,7 +58,8 @@ export class Call {
 
   #try(now: number): void {
     const node = this.#nodes.choose(this.#tried);
-    this.#patienceMs = SECOND_OPINION_MS + 3 * node.usualMs + (this.#request.waitMs ?? 0) / 2;
+    const { waitMs = 0, body = '' } = this.#request;
+    this.#patienceMs = SECOND_OPINION_MS + 3 * node.usualMs + waitMs / 2 + body.length / SLOW_LINK_BYTES_PER_MS;
     this.#nextTryAt = now + this.#patienceMs;
     this.#tried.push(node);
     if (this.#underWay[0]?.node === node) return;

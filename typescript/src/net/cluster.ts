@@ -4,7 +4,7 @@ import { query } from '../paths.js';
 import { Access } from '../trust/access.js';
 import { Call } from './call.js';
 import type { Reply } from './exchange.js';
-import { TICK_MS } from './node.js';
+import { FARTHEST_MS, TICK_MS } from './node.js';
 import { Nodes, type NodeList } from './nodes.js';
 import type { Request } from './request.js';
 
@@ -83,7 +83,11 @@ export class Cluster {
 
   #tick(): void {
     const up = this.#nodes.all.filter((node) => !node.down);
-    for (const node of this.#nodes.all) node.tick(up.some((other) => other !== node && !other.down));
+    const nearestMs = Math.min(FARTHEST_MS, ...up.map((node) => node.quickestMs));
+    for (const node of this.#nodes.all) {
+      const anotherIsUp = up.some((other) => other !== node && !other.down);
+      node.tick(anotherIsUp, nearestMs);
+    }
     const now = performance.now();
     for (const call of this.#calls) call.tick(now);
   }

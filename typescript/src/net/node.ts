@@ -3,6 +3,8 @@ import { Exchange } from './exchange.js';
 
 /** Silence is counted in ticks, so that a pause of this process is not held against a node. */
 export const TICK_MS = 25;
+/** The longest round trip that is allowed for. */
+export const FARTHEST_MS = 700;
 const PROBE_AFTER_MS = 100;
 const LEAST_PROBE_WAIT_MS = 200;
 const LONGEST_PROBE_MS = 3000;
@@ -19,6 +21,8 @@ export class Node {
   active = true;
   /** How long its answers have lately taken. */
   usualMs = 0;
+  /** Its quickest answer, which shows how far away it is. */
+  quickestMs = Infinity;
   readonly #trust: Trust;
   readonly #idle: Connection[] = [];
   readonly #running = new Set<Exchange>();
@@ -73,8 +77,10 @@ export class Node {
     else connection?.destroy();
     this.#running.delete(exchange);
     this.#waiting.delete(exchange);
+    const tookMs = performance.now() - exchange.startedAt;
+    if (reusable) this.quickestMs = Math.min(this.quickestMs, tookMs, FARTHEST_MS);
     if (!this.#brief.delete(exchange)) return;
-    if (reusable) this.usualMs += (performance.now() - exchange.startedAt - this.usualMs) / 16;
+    if (reusable) this.usualMs += (tookMs - this.usualMs) / 16;
     if (this.#waiting.size === 0) return;
     const next = this.#turns.next().value;
     if (next && this.#waiting.delete(next)) this.send(next);
@@ -95,10 +101,12 @@ export class Node {
   }
 
   /** Probes a node that is quiet. If that is not answered either, its requests fail, provided that another can take them. */
-  tick(anotherIsUp: boolean): void {
+  tick(anotherIsUp: boolean, nearestMs: number): void {
     this.#sinceProbeMs += TICK_MS;
     this.#silentMs = this.#running.size > 0 ? this.#silentMs + TICK_MS : 0;
-    if (this.#silentMs > PROBE_AFTER_MS + LEAST_PROBE_WAIT_MS + 2 * this.#usualProbeMs) this.down = true;
+    // A probe on a new connection takes three round trips.
+    const probeMs = Math.max(2 * this.#usualProbeMs, 3 * (this.quickestMs < Infinity ? this.quickestMs : nearestMs));
+    if (this.#silentMs > PROBE_AFTER_MS + LEAST_PROBE_WAIT_MS + probeMs) this.down = true;
     if (this.down && anotherIsUp && this.#silentMs > PROBE_AFTER_MS) {
       this.hangUp(new Error('it does not answer'), this.#probe);
     }
@@ -122,7 +130,7 @@ export class Node {
     this.#probe = new Exchange(this, PROBE, (outcome) => {
       this.#probe = undefined;
       if (outcome instanceof Error) return;
-      // A distant or busy node earns more time by degrees, so that one freeze does not make the next dearer.
+      // A busy node earns more time by degrees, so that one freeze does not make the next dearer.
       this.#usualProbeMs += Math.min(2 * TICK_MS, (this.#sinceProbeMs - this.#usualProbeMs) / 4);
     });
     this.send(this.#probe);
