@@ -20,3 +20,65 @@ disk turned up with a higher term, won an election, and overwrote four healthy r
 10. It counts as having lost its disk, unless its log is from before a recovery that it had no part in.
 
 Within a history the rules for elections, restarts, vouches and standing aside are unchanged. No clock and no counter is compared between histories.
+
+## Why each rule is as it is
+
+**The record is in the ballot.** A ballot is already inside every vote, election certificate, hard state, control entry and base, so one optional field names the history
+in all five. Without a recovery it encodes to the same bytes as before. The offline verifier reads only the start of a control entry, so it needed no change.
+The Java client of the release before reads all of it, and so cannot follow a directory that is recovered and later moves.
+
+**Messages carry the history's name.** The first plan relied on the ballots alone. But both histories use the same term numbers, often under the same preferred leader, and a
+cosignature, a repair or an offer of a base holds no ballot. Each would have needed its own check. One envelope needs one, and an earlier release skips it as an unknown message.
+Blocks go without it, since their entries count only where their hashes link.
+
+**A change of history restarts the replica.** Changing it in place would have left a base's download, an audit or a read under way from the old history. A restart ends them all.
+
+**A record does not overrule by itself.** "The record that names mine wins" loses acknowledged events in two ways. A command can die after reaching one node, while the old history
+goes on. And every disk can be put back to before a recovery, with no command afterwards. In both, one disk that turns up holds a valid record against the live history. Rule 8's two
+conditions close one each. Where a majority holds the old history and does not serve it, no node can tell a put-back from several old disks, so the shard waits and the command asks for `--from`.
+
+**The command halts first.** After a put-back the shards may be serving, and a position that was chosen beside running appends would give some up. A halt lapses after 60 s, which is
+no more than a restart, so a command that dies stops nothing for good.
+
+**A silent member must be named** if only a minority of the disks are lost. Before, that took a second vouch, which also kept a loss that was meant for one shard from spreading to
+its nodes' other shards. The second vouch still works, as another way to say it.
+
+**A recall is only a change of members now.** The best copy may be a former member's, and only voters can lead, so the directory's old order is still what makes it one. It no longer lets
+anybody elect: a log from before the settled generation stands only under a record. The emptied members are seated beside it, so the first event is on a majority of the usual size.
+
+## The model
+
+`RecoveryModel` searches every order of recoveries that may die half-way, lost disks, disks that turn up, restarts and vouches. It is apart from `RestartModel`, and takes from it what happens
+within a history, which rule 3 allows. It was run before the rules were written in the engine.
+
+| Nodes | Recoveries | Disks lost or put back | Restarts | States | Safe |
+|---|---|---|---|---|---|
+| 3 | 2 | 2 | 0 | 165,143 | yes |
+| 3 | 1 | 4 | 1 | 286,063 | yes |
+| 5 | 1 | 2 | 0 | 73,731 | yes |
+
+Each of its seven conditions, left out, gives a counterexample. That for "no majority still holds this one" needs more than two disks. Rule 10 gave none, since it matters only once a majority of the disks
+are bad. It stays, because it then turns a silent loss into a wait. The model takes a poll's answers as of one instant, and has no moves, trims or directory. The simulator has those.
+
+## Level 3
+
+A cluster needs every node and its directory to raise its level, so one that needs a recovery often cannot.
+
+| Option | Verdict |
+|---|---|
+| Refuse below level 4 | The cluster could then never be recovered by this release. |
+| Keep the old rules below level 4 | It keeps the loss, and all the code. |
+| Let the record be its own gate | Chosen. An emptied node does not know the level in any case. |
+
+Nothing new is sent or stored until an operator signs a record. The command refuses while a node that would take part runs the release before. A node that stores a record raises its folder's format, so
+that release refuses the folder by name. One that was away and still runs it hears nothing of the new history, and is not heard.
+
+A term that leapt in an earlier release's recovery is now only a large number. That recovery has no name, and neither has a put-back with no command. For those, `LogAudit` and the check of a base's descent remain.
+Below level 4 a voter still grants a leap to a vouched candidate, so that a plain vouch works in the middle of a roll.
+
+## Not chosen
+
+- **The history in the term's high bits.** Eras own those, and a term must rise along a log, so it would be a counter again.
+- **The record as a directory order.** The directory may be what is lost, and a put-back rewinds it.
+- **Every founder but the source copies afresh.** It needs no rule 9, but drops the second-best copies before the first new one is made.
+- **Moving a returning node's whole data folder aside** when its directory has forked. A zone that had been away would then empty a majority of other shards. It drops only the directory's deltas.

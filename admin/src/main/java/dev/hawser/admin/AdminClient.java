@@ -286,21 +286,18 @@ public final class AdminClient {
         client.call(node, ANNOUNCE, new WireWriter().string(actor).string(action).toBytes());
     }
 
-    /** Returns how many of the node's replicas it applied to. It is not applied to the {@code spared} shards. */
-    public int vouch(Vouch vouch, List<Integer> spared) {
+    /** Returns how many of the node's replicas it applied to. */
+    public int vouch(Vouch vouch) {
         WireWriter out = new WireWriter();
         vouch.write(out);
-        if (!spared.isEmpty()) {
-            out.list(spared, Shards::write);
-        }
         return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
     }
 
-    /** Has each node give up what its bundle knows of the directory past this position, and restart. */
-    public CompletableFuture<Answers<byte[]>> fallBack(Collection<Integer> nodes, LogPosition position) {
+    /** Has each node give up what its bundle knows of the directory past this position, and perhaps its copy, and restart. */
+    public CompletableFuture<Answers<byte[]>> fallBack(Collection<Integer> nodes, LogPosition position,
+            boolean withCopy) {
         HawserClient brief = patientFor(nodes);
-        WireWriter body = new WireWriter();
-        position.write(body);
+        WireWriter body = position.write(new WireWriter()).bool(withCopy);
         return Answers.of(nodes, node -> brief.callAsync(node, FALL_BACK, body.toBytes()));
     }
 

@@ -17,9 +17,10 @@ import java.util.Optional;
  * @param keyFloors of the nodes that have retired a key
  * @param credentials how many there have been
  * @param revoked those of them, counted from the oldest
+ * @param directoryGeneration the newest of the directory's members, or 0 if its release does not say
  */
 public record BundleMemory(long reach, int authorities, int authorityFloor, Map<Integer, Long> keyFloors,
-        int credentials, BitSet revoked) {
+        int credentials, BitSet revoked, int directoryGeneration) {
     /** In words, something that this node knows to have ended, and that an older copy still honours. */
     public Optional<String> endedSince(Topology copy, BundleMemory ofCopy) {
         if (authorities > copy.authorities().size() || authorityFloor > copy.authorityFloor()) {
@@ -41,12 +42,12 @@ public record BundleMemory(long reach, int authorities, int authorityFloor, Map<
         return new WireWriter().number(reach).number(authorities).number(authorityFloor)
                 .list(List.copyOf(keyFloors.entrySet()),
                         (floor, out) -> out.number(floor.getKey()).i64(floor.getValue()))
-                .number(credentials).bytes(revoked.toByteArray()).toBytes();
+                .number(credentials).bytes(revoked.toByteArray()).number(directoryGeneration).toBytes();
     }
 
     static BundleMemory read(WireReader in) {
         return new BundleMemory(in.number(), in.smallNumber(), in.smallNumber(),
                 NodeStatus.map(in, WireReader::smallNumber, WireReader::i64), in.smallNumber(),
-                BitSet.valueOf(in.bytes()));
+                BitSet.valueOf(in.bytes()), in.hasMore() ? in.smallNumber() : 0);
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
@@ -18,8 +19,6 @@ import java.util.stream.Stream;
 
 /** The directory and every node's report, gathered at about one time. */
 public final class ClusterStatus {
-    private static final Comparator<ReplicaStatus> BEST_FIRST = Comparator.comparingLong(ReplicaStatus::commit)
-            .thenComparingLong(ReplicaStatus::last).reversed();
 
     private final DirectoryView directory;
     private final Map<Integer, NodeStatus> reports;
@@ -130,52 +129,46 @@ public final class ClusterStatus {
         return 2 * peers.stream().filter(peer -> !peer.unreachable().contains(node)).count() > peers.size();
     }
 
-    /**
-     * If a shard has lost a majority, and a former or future member may have a better copy than any voter: all the nodes
-     * with a copy, the best first. Otherwise none. An unfinished copy that is ahead of all comes alone: it cannot lead until its
-     * own loss is accepted, and no other should.
-     */
-    public List<Integer> holdersToRecall(ShardStatus shard) {
+    /** If a shard has lost a majority: the former or future member with the longest copy, if no voter's is as long. Or else 0. */
+    int bestCopyElsewhere(ShardStatus shard) {
         if (shard.id() == Shards.DIRECTORY || !shard.hasLostAMajority()) {
-            return List.of();
+            return 0;
         }
-        Map<Integer, ReplicaStatus> copies = new TreeMap<>();
-        // A node that has yet to hear of the move still has its copy among its replicas.
+        Map<Integer, Long> ends = logEnds(shard);
+        List<Integer> voters = shard.placement().current();
+        return ends.entrySet().stream()
+                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(end -> voters.contains(end.getKey())))
+                .map(Map.Entry::getKey).filter(node -> !voters.contains(node)).orElse(0);
+    }
+
+    /** By node, of those that have any of a shard. One that has yet to hear of a move still has its copy among its replicas. */
+    private Map<Integer, Long> logEnds(ShardStatus shard) {
+        Map<Integer, Long> ends = new TreeMap<>();
         reports.forEach((node, report) -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
                 .filter(replica -> replica.shard() == shard.id() && replica.last() > 0)
-                .forEach(replica -> copies.put(node, replica)));
-        // A log that lacks a move is behind one that has it, however long: the rest was given up at an earlier loss.
-        int newest = copies.values().stream().mapToInt(copy -> copy.configuration().generation()).max().orElse(0);
-        copies.values().removeIf(copy -> copy.configuration().generation() < newest);
-        List<Integer> ahead = unfinishedAhead(copies, shard.placement().current());
-        if (!ahead.isEmpty()) {
-            return ahead;
-        }
-        copies.values().removeIf(copy -> !copy.isCopy());
-        boolean better = copies.values().stream().anyMatch(copy -> shard.placement().current().stream()
-                .map(shard.replicas()::get).filter(Objects::nonNull)
-                .noneMatch(own -> own.configuration().generation() == newest && own.commit() >= copy.commit()
-                        && own.last() >= copy.last()));
-        return !better
-                ? List.of()
-                : copies.entrySet().stream().sorted(Map.Entry.comparingByValue(BEST_FIRST))
-                        .limit(Shards.MAX_MEMBERS).map(Map.Entry::getKey).toList();
+                .forEach(replica -> ends.put(node, replica.last())));
+        return ends;
     }
 
-    /** The node with the best unfinished copy, if that has more than each whole copy and each voter's log. */
-    private static List<Integer> unfinishedAhead(Map<Integer, ReplicaStatus> logs, List<Integer> voters) {
-        List<ReplicaStatus> rivals = logs.entrySet().stream()
-                .filter(log -> log.getValue().isCopy() || voters.contains(log.getKey())).map(Map.Entry::getValue)
-                .toList();
-        return logs.entrySet().stream()
-                .filter(log -> rivals.stream().allMatch(
-                        rival -> log.getValue().last() > rival.last() && log.getValue().commit() >= rival.commit()))
-                .sorted(Map.Entry.comparingByValue(BEST_FIRST)).limit(1).map(Map.Entry::getKey).toList();
+    /** The silent members of a shard that has lost only a minority of its disks. With them it would lose nothing. */
+    public List<Integer> couldStillSave(ShardStatus shard) {
+        return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();
     }
 
-    /** Whether a shard stays without a leader until a node is started, or vouched for. */
-    public boolean needsAnOperator(int shard) {
-        return !Outage.of(this, shard(shard)).endsWithAnElection();
+    /** What a node that answered says of recoveries. */
+    public NodeHistories histories(int node) {
+        NodeStatus report = reports.get(node);
+        return report == null ? NodeHistories.NONE : report.histories();
+    }
+
+    /** The first term since the cluster's last restore, or 0. */
+    public long eraTerm() {
+        return shard(Shards.DIRECTORY).term() >>> Era.TERM_BITS << Era.TERM_BITS;
+    }
+
+    /** Whether the members that answered cannot bring a shard back, even with a vouch, and a recovery could. */
+    public boolean needsRecovery(ShardStatus shard) {
+        return !shard.serving() && Outage.of(this, shard).needsRecovery();
     }
 
     public ShardStatus shard(int id) {

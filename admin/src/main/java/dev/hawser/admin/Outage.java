@@ -1,6 +1,5 @@
 package dev.hawser.admin;
 
-import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Why a shard takes no writes, and what brings it back. Shards that are down for the same reason have equal outages.
@@ -18,21 +18,52 @@ import java.util.function.Predicate;
  * @param lacking how many more recovered members a majority takes
  * @param full members whose disks are full, if no majority is lacking and yet too few have room
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
- * @param holders see {@link ClusterStatus#holdersToRecall}
  * @param silentFormer nodes that did not answer, and may have kept the copy that a majority has lost
- * @param needsARestore the cluster was restored, and no member in reach has any of the shard, which then does not go on
+ * @param toName the nodes whose loss a recovery must be told to accept
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
-        int lacking,
-        List<Integer> full, int silentLeader, List<Integer> holders, List<Integer> silentFormer,
-        boolean needsARestore) {
+        int lacking, List<Integer> full, int silentLeader, List<Integer> silentFormer, Copies copies,
+        List<Integer> toName) {
+    /** What the logs of the members that answered are worth. */
+    enum Copies {
+        USABLE(""),
+        /** Some have yet to join the history that the others are in, or cannot tell which to give up. */
+        SPLIT("its members are in different histories"), OUTDATED(
+                "every copy in reach is older than what the cluster knows of it"),
+        /** No later restore could take a history that lacks the last one's first entry. */
+        LOST_SINCE_RESTORE("no member in reach has a copy");
+
+        final String cause;
+
+        Copies(String cause) {
+            this.cause = cause;
+        }
+
+        static Copies of(ClusterStatus status, ShardStatus shard) {
+            if (shard.id() != Shards.DIRECTORY && status.eraTerm() > 0 && shard.hasLostAMajority()
+                    && shard.replicas().values().stream().allMatch(replica -> replica.last() == 0)
+                    && status.bestCopyElsewhere(shard) == 0) {
+                return LOST_SINCE_RESTORE;
+            }
+            List<NodeHistories> intact = shard.replicas().keySet().stream().filter(node -> !shard.hasLostData(node))
+                    .map(status::histories).toList();
+            if (intact.stream().map(each -> each.of(shard.id())).distinct().count() > 1) {
+                return SPLIT;
+            }
+            return !intact.isEmpty() && intact.stream().allMatch(each -> each.outdated().contains(shard.id()))
+                    ? OUTDATED
+                    : USABLE;
+        }
+    }
+
     static Outage of(ClusterStatus status, ShardStatus shard) {
         Outage worst = despiteAMajority(status, shard);
+        Copies copies = Copies.of(status, shard);
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
-                    List.of(), 0, status.holdersToRecall(shard).stream().sorted().toList(),
-                    silentFormer(status, shard), needsARestore(status, shard));
+                    List.of(), 0, silentFormer(status, shard), copies,
+                    toName(status, shard, copies));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -42,8 +73,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.lostData : outage.unverified).add(node);
                 }
             }
-            // Vouched members may be a majority, and still have nothing without those that are missing.
-            worst = outage.lacking > worst.lacking || outage.needsARestore ? outage : worst;
+            // Vouched members may be a majority, and still have no log to go on from.
+            worst = outage.lacking > worst.lacking || copies != Copies.USABLE ? outage : worst;
         }
         if (worst.lacking > 0 && shard.configuration().hasFewVoters(status.topology().replicas())) {
             // So few also wait for the nodes that the shard is moving to.
@@ -63,18 +94,20 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                 .toList();
     }
 
-    private static boolean needsARestore(ClusterStatus status, ShardStatus shard) {
-        return shard.id() != Shards.DIRECTORY && status.shard(Shards.DIRECTORY).term() >>> Era.TERM_BITS > 0
-                && shard.hasLostAMajority()
-                && shard.replicas().values().stream().allMatch(replica -> replica.last() == 0);
+    private static List<Integer> toName(ClusterStatus status, ShardStatus shard, Copies copies) {
+        List<Integer> useless = shard.voters().stream().filter(shard.replicas()::containsKey)
+                .filter(node -> copies != Copies.USABLE || shard.hasLostData(node)).toList();
+        return useless.isEmpty()
+                ? useless
+                : Stream.concat(useless.stream(), status.couldStillSave(shard).stream()).sorted().toList();
     }
 
     private static Outage despiteAMajority(ClusterStatus status, ShardStatus shard) {
         List<Integer> full = shard.replicas().keySet().stream().filter(status::hasFullDisk).toList();
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
-                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), List.of(),
-                false);
+                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), Copies.USABLE,
+                List.of());
     }
 
     String cause() {
@@ -84,7 +117,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         if (silentLeader != 0) {
             return "led by node " + silentLeader + ", which does not answer clients";
         }
-        if (lacking == 0) {
+        if (lacking == 0 && copies == Copies.USABLE) {
             return "a majority is up, but has no leader that can commit";
         }
         List<String> causes = new ArrayList<>();
@@ -92,6 +125,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         describe(causes, "", removed, " removed");
         describe(causes, "", unverified, " restarted and unverified");
         describe(causes, "data lost on ", lostData, "");
+        if (copies != Copies.USABLE) {
+            causes.add(copies.cause);
+        }
         return String.join("; ", causes);
     }
 
@@ -108,12 +144,17 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                 : "First start " + Names.nodes(silentFormer) + ", which may have a copy from before a move. ";
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String putBack = lostData.isEmpty() ? "" : "Put back the disks of " + Names.nodes(lostData) + " if you can. ";
-        if (!holders.isEmpty()) {
-            return former + start + putBack + "A copy from either side of a move is left on " + Names.nodes(holders)
-                    + ". To go on from it, without any later events, run `hawser node vouch --accept-loss "
-                    + Names.arguments(lostData.isEmpty() ? unverified : lostData) + "`.";
+        String recover = "run `hawser node vouch --accept-loss "
+                + Names.arguments(toName) + "`.";
+        if (copies == Copies.SPLIT) {
+            return start + "They agree on one within seconds if they can. If they do not, " + recover;
         }
-        if (needsARestore) {
+        if (copies == Copies.OUTDATED) {
+            return former + start + "Put back newer disks if you can. To go on without what they held,"
+                    + " which may include acknowledged events, " + recover
+                    + " If you have put back every data folder, add `--put-back`.";
+        }
+        if (copies == Copies.LOST_SINCE_RESTORE) {
             return former + start + putBack + "With no copy left, restore the cluster from its archive again:"
                     + " a restored shard does not go on from empty disks.";
         }
@@ -130,15 +171,17 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         }
         if (unverified.size() + lostData.size() >= lacking) {
             return former + start + putBack + "To go on without what they held,"
-                    + " which may include acknowledged events, run `hawser node vouch --accept-loss "
-                    + Names.arguments(lostData) + "`.";
+                    + " which may include acknowledged events, " + recover;
         }
         return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();
     }
 
-    boolean endsWithAnElection() {
-        return !needsARestore
-                && (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking));
+    private boolean endsWithAnElection() {
+        return lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking);
+    }
+
+    boolean needsRecovery() {
+        return copies != Copies.USABLE || (unverified.size() < lacking && !lostData.isEmpty());
     }
 
     private static void describe(List<String> into, String before, List<Integer> nodes, String after) {

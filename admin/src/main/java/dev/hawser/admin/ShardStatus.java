@@ -37,6 +37,11 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                 : List.of(configuration.voters());
     }
 
+    /** Of every electorate. */
+    public List<Integer> voters() {
+        return electorates().stream().flatMap(List::stream).distinct().sorted().toList();
+    }
+
     public long term() {
         return replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
     }
@@ -66,34 +71,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                 .count() < Shards.majority(voters.size());
     }
 
-    /**
-     * Whether it has finished a move away from this node that the directory has yet to record, and a majority of its new members
-     * have it. They need not have a leader just now.
-     */
-    public boolean hasLeft(int node) {
-        return replicas.values().stream().map(ReplicaStatus::configuration)
-                .max(Comparator.comparingInt(Configuration::generation))
-                .filter(newest -> newest.generation() > placement.settled() && !newest.isVoter(node))
-                .filter(newest -> newest.voters().stream().map(replicas::get)
-                        .filter(each -> each != null && each.isCopy())
-                        .count() >= Shards.majority(newest.voters().size()))
-                .isPresent();
-    }
-
-    /** Whether this node's replica has lost its data, and those that answered with theirs are no majority. */
-    public boolean awaitsLossOn(int node) {
-        return hasLostData(node) && !serving() && electorates().stream().anyMatch(voters -> voters.contains(node)
-                && voters.stream().filter(each -> replicas.containsKey(each) && !hasLostData(each)).count() < Shards
-                        .majority(voters.size()));
-    }
-
-    /** Whether it is down, and a member has nothing and no longer says so: its loss has been accepted. */
-    public boolean isDownAfterALoss() {
-        return !serving() && replicas.entrySet().stream()
-                .anyMatch(each -> !each.getValue().isCopy() && !hasLostData(each.getKey()));
-    }
-
-    private boolean hasLostData(int node) {
+    public boolean hasLostData(int node) {
         ReplicaStatus replica = replicas.get(node);
         return replica != null && replica.recoveryStatus() == RecoveryStatus.EMPTY;
     }

@@ -49,8 +49,9 @@ public final class Sparing {
                             .map(Placement.Generation::voters))
                     .filter(voters -> !Collections.disjoint(voters, nodes))
                     .forEach(voters -> sparing.judge(shard, voters));
-            status.holdersToRecall(shard).stream().limit(1).filter(nodes::contains)
-                    .forEach(_ -> sparing.needing.add(shard.id()));
+            if (nodes.contains(status.bestCopyElsewhere(shard))) {
+                sparing.needing.add(shard.id());
+            }
         }
         if (sparing.historyNeedsThem()) {
             sparing.needing.add(Shards.DIRECTORY);

@@ -38,11 +38,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterDiagnosisTest {
+    private final Map<Integer, NodeHistories> histories = new HashMap<>();
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
     /** The nodes whose logs do not end at entry 1. */
     private final Map<Integer, Long> logEnds = new HashMap<>();
-    /** The nodes whose logs have the first move. */
-    private final Set<Integer> moved = new HashSet<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
     private final Set<Integer> stuck = new HashSet<>();
@@ -80,10 +79,7 @@ class ClusterDiagnosisTest {
                 return new ReplicaStatus(shard, leader, term,
                         recoveryStatuses.getOrDefault(node.id(), RecoveryStatus.RECOVERED),
                         leader == node.id() && (shard == Shards.DIRECTORY || full.size() < 3),
-                        moved.contains(node.id())
-                                ? new Configuration(1, voters, 1, voters, false,
-                                        Configuration.founding(voters).members())
-                                : Configuration.founding(voters),
+                        Configuration.founding(voters),
                         logEnds.getOrDefault(node.id(), 1L), logEnds.getOrDefault(node.id(), 1L));
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
@@ -93,7 +89,8 @@ class ClusterDiagnosisTest {
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
-                    copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null);
+                    copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
+                    histories.getOrDefault(node.id(), NodeHistories.NONE));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -114,17 +111,28 @@ class ClusterDiagnosisTest {
     }
 
     @Test
-    void aFormerMembersCopyComesAfterAMemberThatIsOnlyDown() {
-        Outage outage = new Outage(List.of(7), List.of(), List.of(), List.of(5, 6), 2, List.of(), 0, List.of(4),
-                List.of(), false);
-        assertEquals(
-                "Start node 7. Put back the disks of nodes 5-6 if you can. A copy from either side of a move is left on node 4."
-                        + " To go on from it, without any later events, run `hawser node vouch --accept-loss 5 6`.",
-                outage.advice(false));
+    void aSilentMemberMustBeNamedOnlyWhereItCouldSaveEverything() {
+        restart(RecoveryStatus.EMPTY, 1, 2);
+        down.add(5);
+        assertTrue(advice().startsWith("Start node 5.") && advice().endsWith("--accept-loss 1 2 5`."), advice());
+        restart(RecoveryStatus.EMPTY, 3);
+        assertTrue(advice().startsWith("Start node 5.") && advice().endsWith("--accept-loss 1 2 3`."), advice());
     }
 
     @Test
-    void anUnfinishedCopyIsRecalledIfItIsTheBest() {
+    void membersInTwoHistoriesOrWithOutdatedLogsNeedARecovery() {
+        restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4, 5);
+        assertFalse(outage().needsRecovery());
+        histories.put(1, new NodeHistories(Map.of(0, new Id128(1, 2)), Set.of(), false));
+        assertTrue(outage().needsRecovery() && outage().cause().endsWith("in different histories"));
+        IntStream.rangeClosed(1, 4).forEach(node -> histories.put(node, new NodeHistories(Map.of(), Set.of(0), false)));
+        assertFalse(outage().needsRecovery());
+        histories.put(5, histories.get(1));
+        assertTrue(outage().needsRecovery() && advice().contains("--accept-loss 1 2 3 4 5`"), advice());
+    }
+
+    @Test
+    void anUnfinishedCopyIsNeededIfItIsTheBest() {
         topology = topology(7, 1);
         List<Integer> voters = topology.placement(0).current();
         List<Integer> newcomers = IntStream.rangeClosed(1, 7).filter(node -> !voters.contains(node)).boxed().toList();
@@ -134,55 +142,32 @@ class ClusterDiagnosisTest {
         restart(RecoveryStatus.EMPTY, 1, 2, 3, 4, 5, 6, 7);
         voters.forEach(node -> logEnds.put(node, 0L));
         logEnds.putAll(Map.of(first, 5L, second, 9L));
-        assertEquals(List.of(second), holders());
-
-        recoveryStatuses.remove(first);
-        assertEquals(List.of(second), holders());
-        logEnds.put(first, 9L);
-        assertEquals(List.of(first), holders(), "a whole copy that has as much comes first");
-
-        logEnds.putAll(Map.of(first, 5L, voters.getFirst(), 9L));
-        assertEquals(List.of(), holders(), "and so does a voter's");
-
-        logEnds.put(voters.getFirst(), 0L);
-        edit(edit -> edit.recall(new Change.Recall(0, 1, List.of(second))));
-        assertEquals(List.of(), holders());
-        assertTrue(Outage.of(status(), status().shard(0)).advice(false).endsWith("--accept-loss " + second + "`."));
-    }
-
-    @Test
-    void aLongerLogThatLacksAMoveIsNotRecalled() {
-        topology = topology(7, 1);
-        List<Integer> voters = topology.placement(0).current();
-        int outsider = IntStream.rangeClosed(1, 7).filter(node -> !voters.contains(node)).findFirst().orElseThrow();
-        edit(edit -> edit.place(new Change.Place(0, 0, List.of(voters.getFirst(), outsider))));
-        voters.subList(1, 5).forEach(node -> {
-            restart(RecoveryStatus.EMPTY, node);
-            logEnds.put(node, 0L);
-        });
-        logEnds.put(outsider, 40L);
-        assertEquals(List.of(outsider, voters.getFirst()), holders());
-        moved.add(voters.getFirst());
-        assertEquals(List.of(), holders());
+        assertEquals(second, status().bestCopyElsewhere(status().shard(0)));
+        logEnds.put(voters.getFirst(), 9L);
+        assertEquals(0, status().bestCopyElsewhere(status().shard(0)));
     }
 
     @Test
     void aRestoredShardWithNoCopyNeedsAnotherRestore() {
         restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4, 5);
         IntStream.rangeClosed(1, 5).forEach(node -> logEnds.put(node, 0L));
-        assertFalse(status().needsAnOperator(0));
+        assertFalse(outage().needsRecovery());
         term = 1L << Era.TERM_BITS;
-        assertTrue(status().needsAnOperator(0));
-        assertTrue(Outage.of(status(), status().shard(0)).advice(true).contains("restore the cluster"));
+        assertTrue(advice().contains("restore the cluster"));
 
-        restart(RecoveryStatus.VOUCHED, 1, 2, 3, 4);
+        restart(RecoveryStatus.VOUCHED, 1, 2, 3, 4, 5);
+        assertEquals("no member in reach has a copy", outage().cause());
         down.add(5);
-        assertTrue(Outage.of(status(), status().shard(0)).advice(true).startsWith("Start node 5."));
+        assertTrue(advice().startsWith("Start node 5."));
     }
 
-    private List<Integer> holders() {
+    private Outage outage() {
         ClusterStatus status = status();
-        return status.holdersToRecall(status.shard(0));
+        return Outage.of(status, status.shard(0));
+    }
+
+    private String advice() {
+        return outage().advice(true);
     }
 
     @Test

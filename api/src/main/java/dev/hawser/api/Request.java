@@ -173,12 +173,13 @@ public sealed interface Request {
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "removals", "access",
                 "credentials",
-                "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal",
-                RECEIPT);
+                "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",
+                "recovery-directory", "recovery-directory-lacks", RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
                 "vouch", "peer-hints", "bundle-memory",
-                "directory-position", "directory-fall-back");
+                "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
+                "recovery-directory-lacks", "recovery-accept-loss", "recovery-halt", "recovery-found");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -10,7 +10,6 @@ import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,6 @@ final class Candidate {
     private List<Integer> uncounted = List.of();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
-    /** The {@linkplain Host#recoveryTerm term} that it asks for, once pre-votes have shown that this is a recovery. */
-    private long leap;
 
     Candidate(Replica replica) {
         this.replica = replica;
@@ -36,9 +33,9 @@ final class Candidate {
     }
 
     private Ballot preBallot() {
-        return new Ballot(replica.shard, Math.max(replica.term() + 1, leap), true, host.self(),
+        return new Ballot(replica.shard, replica.term() + 1, true, host.self(),
                 replica.incarnation().incarnationId(),
-                replica.log.last(), replica.electors().electorate());
+                replica.log.last(), replica.electors().electorate(), replica.history());
     }
 
     /** Whether this is still asking for pre-votes as a new campaign would, so that those on their way can count. */
@@ -58,14 +55,7 @@ final class Candidate {
         }
         votes.put(vote.seal().node(), vote);
         List<Vote> electing = replica.electionQuorum().electing(votes.values(), host.peers());
-        if (electing == null || !votes.keySet().containsAll(witnesses()) || passesOverACopy()) {
-            return;
-        }
-        if (ballot.preVote() && leap == 0 && host.recoveryTerm() > ballot.term() && mayHaveLostTerms()) {
-            leap = host.recoveryTerm();
-            ballot = preBallot();
-            votes.clear();
-            start();
+        if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
@@ -116,24 +106,6 @@ final class Candidate {
                                 .isMajority(undecided.or(node -> rival.equals(refusals.get(node)))));
     }
 
-    /** A vouch that follows an accepted loss is for an emptied disk. So any member in reach must agree that its log is no better. */
-    private boolean passesOverACopy() {
-        return ballot.preVote() && !recoveredAreAMajority()
-                && !replica.electionQuorum()
-                        .isEveryone(node -> votes.containsKey(node) || !host.peers().reachable(node));
-    }
-
-    /** It goes on from before a move, or on vouches in place of an absent member's vote. */
-    private boolean mayHaveLostTerms() {
-        return replica.isSuperseded()
-                || (!recoveredAreAMajority() && !replica.electionQuorum().isEveryone(votes::containsKey));
-    }
-
-    private boolean recoveredAreAMajority() {
-        return replica.electionQuorum().isMajority(node -> hasVoteThatCounts(node)
-                && Objects.requireNonNull(votes.get(node)).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
-    }
-
     private boolean hasVoteThatCounts(int node) {
         Vote vote = votes.get(node);
         Configuration.Member member = replica.electors().member(node);
@@ -157,7 +129,7 @@ final class Candidate {
     }
 
     private List<Integer> witnesses() {
-        return ballot.preVote() ? Witnesses.of(replica) : List.of();
+        return ballot.preVote() ? Eligibility.witnesses(replica) : List.of();
     }
 
     private void voteForSelf() {

@@ -3,11 +3,9 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +181,7 @@ final class ElectionTimer {
         if (led) {
             return false;
         }
-        if (awaitsLeader() || !couldWin()) {
+        if (awaitsLeader() || !Eligibility.couldWin(replica)) {
             waiting = false;
             return false;
         }
@@ -226,7 +224,7 @@ final class ElectionTimer {
     }
 
     private void stand() {
-        if (!mayLead()) {
+        if (!Eligibility.mayStand(replica)) {
             return;
         }
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
@@ -247,30 +245,6 @@ final class ElectionTimer {
             return Elections.Cause.DISTRUSTED;
         }
         return host.peers().healthy(leader) ? Elections.Cause.NOT_LEADING : Elections.Cause.DOWN;
-    }
-
-    private boolean couldWin() {
-        Peers peers = host.peers();
-        Quorum quorum = replica.electionQuorum();
-        return mayLead() && peers.healthy(host.self())
-                && quorum.isMajority(peers::healthy)
-                && (isRecovered() || quorum.isEveryone(peers::reachable) || anyIsVouchedFor())
-                && Witnesses.of(replica).stream().allMatch(peers::reachable) && host.mayGoOnFrom(replica);
-    }
-
-    /** Their votes may then elect this replica, and none but it if its log is the best. */
-    private boolean anyIsVouchedFor() {
-        return replica.electors().members().stream().anyMatch(member -> host.peers().isVouchedFor(member.node()));
-    }
-
-    /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
-    private boolean mayLead() {
-        if (replica.isSuperseded() && replica.hardState().lostData()) {
-            return false;
-        }
-        Configuration configuration = replica.electors();
-        return configuration.isVoter(host.self()) && !Witnesses.areListenedFor(replica)
-                && host.keyRank() >= Objects.requireNonNull(configuration.member(host.self())).keyFloor();
     }
 
     private boolean isRecovered() {

@@ -66,14 +66,8 @@ public interface Host {
 
     Blocks blocks();
 
-    /**
-     * The term with which vouched members go on. They may have lost terms that an
-     * absent member still has, whose log would then pass for the newer. So this grows faster than terms do, with the clock.
-     */
-    long recoveryTerm();
-
-    /** The highest that any clock gives. */
-    long lastRecoveryTerm();
+    /** Whether the cluster is below level 4, so that a peer may still take a term from its clock. */
+    boolean peersMayLeap();
 
     /** False for a log that lacks the first entry of the cluster's last restore: no later restore would take its history. */
     boolean mayGoOnFrom(Replica replica);

@@ -9,7 +9,19 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.Objects;
 
-/** Which incarnation a replica is, and how far it can answer for its past. See {@link RecoveryStatus}. */
+/**
+ * Which incarnation a replica is, and how far it can answer for its past. See {@link RecoveryStatus}.
+ *
+ * <pre>
+ * Event       From        To                                    When
+ * (start)                 empty or unverified                   empty if its hard state says that it lost data
+ * startOver   any         the same, under a new id              it lost its seat, or gives it up
+ * vouch       unverified  vouched                               once its log has reached its fence
+ * found       unverified  vouched, under its history's id       at once
+ * review      empty       recovered, once that is on disk       a committed entry past its fence seats it
+ * review      the others  recovered                             the same
+ * </pre>
+ */
 final class IncarnationState {
     private final Replica replica;
     private final Host host;
@@ -18,8 +30,6 @@ final class IncarnationState {
     private boolean clearingLoss;
     /** Whether it has been vouched for, and its log has yet to reach its fence. */
     private boolean vouchWaits;
-    /** Whether it replaces, with a better log, an incarnation that was vouched for. That gives it no voice. */
-    private boolean heirToVouch;
     /** Whether it takes its disk for that of a new or newly restored shard, and has yet to learn of a term. */
     private boolean founding;
 
@@ -102,16 +112,8 @@ final class IncarnationState {
         founding = false;
     }
 
-    void succeed(IncarnationState before) {
-        heirToVouch = before.heirToVouch || before.incarnation.recoveryStatus() == RecoveryStatus.VOUCHED;
-    }
-
-    boolean isHeirToVouch() {
-        return heirToVouch;
-    }
-
     void startOver() {
-        heirToVouch = false;
+
         vouchWaits = false;
         speakAs(newcomer(host.random()));
     }
@@ -145,26 +147,21 @@ final class IncarnationState {
         }
     }
 
-    boolean vouch(Vouch vouch) {
-        founding = false;
-        if (vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.EMPTY || isFenced())) {
-            replica.save(replica.hardState().withLostData(false).withFence(0));
-            speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.UNVERIFIED));
-            return true;
-        }
-        if (!vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.UNVERIFIED
-                || incarnation.recoveryStatus() == RecoveryStatus.VOUCHED)) {
-            vouchWaits = isFenced();
-            // An incarnation id that has lost its seat is never taken up again.
-            speakAs(new Incarnation(incarnation.incarnationId() == vouch.boot() ? vouch.boot() : vouch.incarnationId(),
-                    vouchWaits ? RecoveryStatus.UNVERIFIED : RecoveryStatus.VOUCHED));
-            return true;
-        }
-        return false;
+    void found() {
+        speakAs(new Incarnation(replica.history().incarnationId(), RecoveryStatus.VOUCHED));
     }
 
-    private boolean isFenced() {
-        return log.syncedTerm() < replica.hardState().fence();
+    boolean vouch(Vouch vouch) {
+        founding = false;
+        if (incarnation.recoveryStatus() == RecoveryStatus.EMPTY
+                || incarnation.recoveryStatus() == RecoveryStatus.RECOVERED) {
+            return false;
+        }
+        vouchWaits = log.syncedTerm() < replica.hardState().fence();
+        // An incarnation id that has lost its seat is never taken up again.
+        speakAs(new Incarnation(incarnation.incarnationId() == vouch.boot() ? vouch.boot() : vouch.incarnationId(),
+                vouchWaits ? RecoveryStatus.UNVERIFIED : RecoveryStatus.VOUCHED));
+        return true;
     }
 
     private void speakAs(Incarnation changed) {

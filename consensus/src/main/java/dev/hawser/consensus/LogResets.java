@@ -47,11 +47,6 @@ public final class LogResets {
         ((Leader) replica.role()).resign(0);
     }
 
-    /** For a replica that is to be refilled in another's place. It needs no {@link Witnesses} if a vouch had spared that one them. */
-    public static void succeed(Replica replica, Replica before) {
-        replica.incarnationState().succeed(before.incarnationState());
-    }
-
     /** Adds an entry that the directory's copy has applied to a log that has lost it, under this node's own seal. */
     public static void refill(Replica replica, SealedBatch batch) {
         Invariant.check(replica.host.membership().hasApplied(replica.shard, batch.end())

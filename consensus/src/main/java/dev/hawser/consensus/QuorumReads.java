@@ -109,7 +109,7 @@ final class QuorumReads {
     private boolean isProved(Round round) {
         return replica.quorum().confirms(node -> {
             Answer answer = round.answers.get(node);
-            // A vouch may be for an emptied disk, whose answer would hide what another member still has.
+            // A founder is vouched for with an empty disk, whose answer would hide what another member still has.
             if (answer == null || answer.incarnation.recoveryStatus() != RecoveryStatus.RECOVERED
                     || !replica.log.committed().isAtLeast(answer.synced)) {
                 return null;

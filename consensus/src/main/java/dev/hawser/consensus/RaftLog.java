@@ -48,6 +48,10 @@ public final class RaftLog {
             return control == null ? null : control.archived();
         }
 
+        RecoveryRecord history() {
+            return control == null ? RecoveryRecord.NONE : control.history();
+        }
+
         static ActiveConfiguration of(Entry entry, ControlEntry controlEntry) {
             int leader = controlEntry.proof().ballot().candidate();
             Configuration.Member seat = controlEntry.configuration().member(leader);
@@ -162,6 +166,11 @@ public final class RaftLog {
 
     public Configuration committedConfiguration() {
         return committedActive().configuration;
+    }
+
+    /** The history that the last entry was made in. */
+    public RecoveryRecord history() {
+        return activeConfiguration.history();
     }
 
     /** The newest committed certificate, or null if nothing is archived. */

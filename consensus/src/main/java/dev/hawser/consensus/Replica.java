@@ -20,6 +20,7 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.function.Consumer;
@@ -65,13 +66,24 @@ public final class Replica {
 
     /** {@code incarnationId} names this incarnation, and must never have been used for this shard on this node. */
     public Replica(int shard, Host host, Observer observer, SavedReplica saved, long incarnationId) {
+        this(shard, host, observer, new RaftLog(shard, host, saved), saved.hardState(), incarnationId);
+    }
+
+    /** Starts a closed replica again on its log, as a restart of the node would. */
+    public Replica(Replica closed, Observer observer, HardState hardState, long incarnationId) {
+        this(closed.shard, closed.host, observer, closed.log, hardState, incarnationId);
+        Invariant.check(closed.closed, "a log has one replica");
+        ackOnceStored();
+    }
+
+    private Replica(int shard, Host host, Observer observer, RaftLog log, HardState saved, long incarnationId) {
         this.shard = shard;
         this.host = host;
         this.observer = observer;
-        log = new RaftLog(shard, host, saved);
-        hardState = Terms.recover(saved.hardState(), log);
+        this.log = log;
+        hardState = Terms.recover(saved, log);
         term = hardState.term();
-        incarnationState = new IncarnationState(this, incarnationId, saved.hardState().equals(HardState.FOUNDING));
+        incarnationState = new IncarnationState(this, incarnationId, saved.equals(HardState.FOUNDING));
         leader = hardState.leader();
         ackTracker = new AckTracker(log, host.peers());
         members = host.blocks().setOf(log.configuration());
@@ -322,6 +334,11 @@ public final class Replica {
         return incarnationState.vouch(vouch);
     }
 
+    /** For a replica that the command has just put in a new history, in which it can have lost nothing. */
+    public void found() {
+        incarnationState.found();
+    }
+
     /** Tells every member, with the next flush, how far this replica has synced. */
     void ackSoon() {
         ackOwed = true;
@@ -529,6 +546,11 @@ public final class Replica {
 
     public HardState hardState() {
         return hardState;
+    }
+
+    /** The history that this replica is in. Its log may have yet to reach the first entry of that. */
+    public RecoveryRecord history() {
+        return hardState.history();
     }
 
     IncarnationState incarnationState() {

@@ -6,19 +6,18 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a replica comes to its term: only ever by a proof. */
 final class Terms {
+    private static final int LEAP_BITS = 31;
+
     private Terms() {}
 
     /** The promise to start with. After damage the saved one may be older than the log, which has the better proof. */
     static HardState recover(HardState saved, RaftLog log) {
         ControlEntry newest = log.activeConfiguration().control();
-        if (newest == null || log.lastTerm() < saved.term()) {
+        if (newest == null || (log.lastTerm() < saved.term() && !log.history().replaces(saved.history().id()))) {
             return saved;
         }
         return saved.withVote(newest.proof(), log.lastTerm() == saved.term() ? saved.votedFor() : 0);
@@ -30,6 +29,9 @@ final class Terms {
         long term = replica.term();
         if (ballot.term() < term || (ballot.term() == term && (replica.leader() != 0 || ballot.preVote()))) {
             return null;
+        }
+        if (!ballot.history().equals(replica.history())) {
+            return Rejection.OTHER_HISTORY;
         }
         // Pre-votes for the next term can be cast before the newest configuration reaches the voters. Those who took
         // them can never come back, so this replica must follow.
@@ -43,15 +45,10 @@ final class Terms {
         return rejection;
     }
 
-    /** Whether a candidate may ask for its term though it is not the next: see {@link Host#recoveryTerm}. */
+    /** After a vouch, a candidate of the release before asks for a term far past the next. It stays within the era. */
     static boolean mayLeapTo(Replica replica, Ballot ballot) {
-        Host host = replica.host;
-        // The ballot's voters, since an emptied member's own log may name none of them.
-        return ballot.term() <= host.lastRecoveryTerm()
-                && (replica.isSuperseded() || IntStream.of(ballot.electorate().generation(), ballot.electorate().next())
-                        .mapToObj(generation -> Objects
-                                .requireNonNull(host.membership().voters(replica.shard, generation)))
-                        .flatMap(List::stream).anyMatch(host.peers()::isVouchedFor));
+        return replica.host.peersMayLeap() && ballot.term() >>> LEAP_BITS == replica.term() >>> LEAP_BITS
+                && Eligibility.anyIsVouchedFor(replica);
     }
 
     /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */

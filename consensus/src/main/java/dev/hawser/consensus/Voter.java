@@ -7,6 +7,7 @@ import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,14 @@ final class Voter {
         // A node that has left a shard and come back has deleted what it promised to the generations before.
         if (ballot.electorate().generation() < replica.host.membership().settledGeneration(replica.shard)) {
             return Rejection.NOT_MEMBER;
+        }
+        if (!ballot.history().equals(replica.history())) {
+            return Rejection.OTHER_HISTORY;
+        }
+        ElectionCertificate headTerm = voteRequest.headTerm();
+        if (!Eligibility.holdsTheChoice(ballot.history(),
+                headTerm == null ? RecoveryRecord.NONE : headTerm.ballot().history(), ballot.last())) {
+            return Rejection.UNPROVEN_POSITION;
         }
         long claimedTerm = ballot.preVote() ? ballot.term() - 1 : ballot.term();
         if (claimedTerm > voteRequest.provenTerm() && !Terms.mayLeapTo(replica, ballot)) {
@@ -47,11 +56,11 @@ final class Voter {
                 host.send(ballot.candidate(),
                         new Message.VoteRefusal(replica.shard, ballot.term(), replica.hardState().votedFor()));
             }
-        } else if (Witnesses.isAsked(replica, ballot)) {
-            if (!Witnesses.objects(replica, ballot)) {
+        } else if (Eligibility.isWitness(replica, ballot)) {
+            if (!Eligibility.witnessObjects(replica, ballot)) {
                 sign(replica, ballot, incarnation, grant);
             }
-        } else if (follower.electionTimer.standsByLeader() || Witnesses.withholdsVote(replica)) {
+        } else if (follower.electionTimer.standsByLeader() || Eligibility.withholdsVote(replica)) {
             follower.electionTimer.defer(voteRequest);
         } else if (isUpToDate(voteRequest, replica.log) && follower.electionTimer.directoryBar().isMetBy(voteRequest)) {
             follower.electionTimer.backed(ballot);

@@ -60,7 +60,8 @@ class LayeringTest {
             "storage", List.of("", "disk", "log", "index", "catalog", "recovery", "maintenance", "write", "impl"),
             "directory", List.of("topology", "records", "placement", "accounts", ""),
             "engine",
-            List.of("loop", "flow", "liveness", "history", "replicas", "requests", "directory", "archive", ""));
+            List.of("loop", "flow", "liveness", "history", "replicas", "requests", "directory", "recovery", "archive",
+                    ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
             "dev.hawser.engine..", "dev.hawser.archive.."};

@@ -25,6 +25,9 @@ import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.engine.loop.Timeouts;
+import dev.hawser.engine.recovery.DirectoryRewind;
+import dev.hawser.engine.recovery.HistoryPolls;
+import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.CopyMeter;
@@ -56,6 +59,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +89,9 @@ public final class Engine {
     private final Archiver archiver;
     private final Inbound inbound;
     private final Vouching vouching;
+    private final RecoverySteps recoveries;
+    private final HistoryPolls polls;
+    private final DirectoryRewind rewind;
     private final Reporter reporter;
     private final DutyCycle dutyCycle;
 
@@ -125,10 +132,14 @@ public final class Engine {
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
         endorser = new Endorser(loop, flusher, directoryWriter);
         rollCalls = new RollCallTree(loop, flusher, failureDetector);
+        recoveries = new RecoverySteps(shards, proofs, sync, directoryWriter);
+        polls = new HistoryPolls(shards);
+        rewind = new DirectoryRewind(shards, sync);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
-                directoryReads, archiver, rollCalls);
+                directoryReads, archiver, rollCalls, polls, rewind);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        reporter = new Reporter(loop, hosted, shards.former, failureDetector, requestHandler, sync, directoryWriter,
+        reporter = new Reporter(loop, hosted, shards.host, shards.former, failureDetector, requestHandler, sync,
+                directoryWriter,
                 directoryReporter,
                 copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
@@ -177,6 +188,9 @@ public final class Engine {
             rollCalls.eachSecond();
             archiver.eachSecond();
             vouching.eachSecond();
+            recoveries.eachSecond();
+            polls.eachSecond();
+            rewind.eachSecond();
             shards.host.succession.eachSecond();
         }
         return due;
@@ -242,12 +256,17 @@ public final class Engine {
 
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
     public CompletableFuture<Reply> vouch(Vouch vouch) {
-        return vouch(vouch, Set.of());
+        return onLoop(() -> vouching.apply(vouch));
     }
 
-    /** The same, but not for these shards. */
-    public CompletableFuture<Reply> vouch(Vouch vouch, Set<Integer> spared) {
-        return onLoop(() -> vouching.apply(vouch, spared));
+    /** Takes one step of a recovery, and gives its result once what it stored is durable. */
+    public <T> CompletableFuture<T> recover(Function<RecoverySteps, T> step) {
+        CompletableFuture<T> durable = new CompletableFuture<>();
+        loop.post(() -> {
+            T result = step.apply(recoveries);
+            flusher.afterSync(() -> durable.complete(result));
+        });
+        return durable;
     }
 
     /**
@@ -296,7 +315,7 @@ public final class Engine {
     }
 
     public CompletableFuture<NodeReport> report() {
-        return onLoop(() -> reporter.report(boot, signer().keyCertificate().rank()));
+        return onLoop(() -> reporter.report(boot, signer().keyCertificate().rank(), recoveries.isLossAccepted()));
     }
 
     /** A replica, for reading its state on the thread that calls {@link #step()}, as the simulator's checkers do. */

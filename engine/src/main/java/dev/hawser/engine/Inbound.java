@@ -6,6 +6,8 @@ import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.RollCallTree;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.recovery.DirectoryRewind;
+import dev.hawser.engine.recovery.HistoryPolls;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.ShardSet;
@@ -41,12 +43,17 @@ final class Inbound {
     private final DirectoryReads directoryReads;
     private final Archiver archiver;
     private final RollCallTree rollCalls;
+    private final HistoryPolls polls;
+    private final DirectoryRewind rewind;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
     private volatile long timedUntil;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
-            DirectoryWriter directoryWriter, DirectoryReads directoryReads, Archiver archiver, RollCallTree rollCalls) {
+            DirectoryWriter directoryWriter, DirectoryReads directoryReads, Archiver archiver, RollCallTree rollCalls,
+            HistoryPolls polls, DirectoryRewind rewind) {
+        this.polls = polls;
+        this.rewind = rewind;
         this.rollCalls = rollCalls;
         this.archiver = archiver;
         this.shards = shards;
@@ -138,6 +145,10 @@ final class Inbound {
 
     private @Nullable Rejection route(int from, Verified verified) {
         switch (verified.message()) {
+            case Message.AcrossHistories message -> polls.receive(from, message);
+            case Message.ForShard message when !polls.admits(message.shard(), verified) -> {
+                return Rejection.OTHER_HISTORY;
+            }
             case Message.ForArchive message -> {
                 return archiver.receive(from, message);
             }
@@ -159,6 +170,8 @@ final class Inbound {
             case Message.CommitAnswer answer -> directoryReads.onAnswer(answer.id(), answer.commit());
             case Message.RollCall call -> rollCalls.onCall(from, call);
             case Message.RollAnswer answer -> rollCalls.onAnswer(answer);
+            case Message.DirectoryHistory shown -> rewind.onShown(from, shown.history());
+            case Message.InHistory _ -> throw new IllegalStateException("the gate opens these");
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
         }
         return null;

@@ -2,6 +2,7 @@ package dev.hawser.engine;
 
 import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -21,13 +22,14 @@ import java.util.List;
  * @param room its cores' idle share, less their stolen share
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer
  * @param formerReplicas what it still keeps of shards that have moved away
+ * @param lossAccepted whether an operator has accepted the loss of its disk, and it has yet to catch up
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean backfilling,
         boolean clientPortUnreachable, List<ReplicaReport> replicas,
         List<Rejected> rejected,
         List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond,
-        List<ReplicaReport> formerReplicas) {
+        List<ReplicaReport> formerReplicas, boolean lossAccepted) {
     /**
      * One replica, the directory's included.
      *
@@ -36,10 +38,11 @@ public record NodeReport(int node, long boot, long keyRank, long directoryVersio
      * @param configuration the committed one
      * @param appended entries committed here since this node started: a measure of load
      * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does
+     * @param outdated whether the shard cannot go on from its log without a recovery
      */
     public record ReplicaReport(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
             Configuration configuration,
-            LogPosition committed, long last, long appended, String trouble) {}
+            LogPosition committed, long last, long appended, String trouble, Id128 history, boolean outdated) {}
 
     /** How many of one peer's messages were refused for one reason. */
     public record Rejected(int sender, Rejection reason, long count) {}

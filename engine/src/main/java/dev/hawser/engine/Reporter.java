@@ -14,6 +14,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.CopyMeter;
 import dev.hawser.engine.replicas.FormerReplicas;
 import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ReplicaHost;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.protocol.Shards;
@@ -22,10 +23,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
-record Reporter(Loop loop, ShardTable hosted, FormerReplicas former, FailureDetector failureDetector,
+record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas former, FailureDetector failureDetector,
         RequestHandler requestHandler,
         DirectorySync sync, DirectoryWriter directoryWriter, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
-    NodeReport report(long boot, long keyRank) {
+    NodeReport report(long boot, long keyRank, boolean lossAccepted) {
         List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
                 .sorted(Comparator.comparingInt(ReplicaReport::shard)).toList();
@@ -38,7 +39,7 @@ record Reporter(Loop loop, ShardTable hosted, FormerReplicas former, FailureDete
                 failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
                 failureDetector.room(loop.self()), copyMeter.gainedPerSecond(),
-                former.all().stream().map(this::report).toList());
+                former.all().stream().map(this::report).toList(), lossAccepted);
     }
 
     private ReplicaReport report(HostedShard shard) {
@@ -50,7 +51,7 @@ record Reporter(Loop loop, ShardTable hosted, FormerReplicas former, FailureDete
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
                 replica.incarnation().recoveryStatus(), writable, log.committedConfiguration(), log.committed(),
                 log.last().index(), shard.committed() - shard.firstCommit,
-                shard.trouble());
+                shard.trouble(), replica.history().id(), host.isOutdated(replica));
     }
 
     private boolean isRecoveredOrJoining(HostedShard shard) {

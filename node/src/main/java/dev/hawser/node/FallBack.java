@@ -7,11 +7,14 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.node.config.Bundle;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.operations.Operations;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,14 +35,18 @@ record FallBack(Node.Parts parts, Directory directory, long base) {
         private static final long serialVersionUID = 1;
 
         RestartException(long end) {
-            super("an operator has given up the directory's entries after " + end + ", which no disk holds");
+            super("a recovery has given up the directory's entries after " + end);
         }
     }
 
     void register(Operations operations) {
         operations.registerForAdmins(AdminClient.BUNDLE_MEMORY, (_, _) -> new Reply.Result(memory().encode()));
         operations.registerForAuthority(AdminClient.FALL_BACK,
-                (_, call) -> to(WireReader.whole(call.body(), LogPosition::read)));
+                (_, call) -> {
+                    WireReader in = new WireReader(call.body());
+                    to(parts, LogPosition.read(in), in.bool());
+                    return new Reply.Result(new byte[0]);
+                });
     }
 
     private BundleMemory memory() {
@@ -49,16 +56,25 @@ record FallBack(Node.Parts parts, Directory directory, long base) {
         IntStream.range(0, credentials.size()).filter(at -> credentials.get(at).access() == Access.REVOKED)
                 .forEach(revoked::set);
         return new BundleMemory(Math.max(base, directory.pinned().index()), facts.authorities().size(),
-                facts.authorityFloor(), facts.floors(), credentials.size(), revoked);
+                facts.authorityFloor(), facts.floors(), credentials.size(), revoked, facts.directoryGeneration());
     }
 
-    private Reply to(LogPosition end) throws IOException {
+    /** {@code withCopy} is for a node that has applied entries which were given up, or has started from a base with such. */
+    static void to(Node.Parts parts, LogPosition end, boolean withCopy) throws IOException {
         parts.trust().fallBackTo(end);
-        if (base > end.index()) {
-            PrivateFiles.delete(parts.config().bundle().directoryBase());
+        if (withCopy) {
+            PrivateFiles.replace(parts.config().bundle().directoryGivenUp(), "");
         }
         var _ = parts.threads().heartbeats().schedule(() -> parts.died().accept(new RestartException(end.index())),
                 RESTART_MILLIS, TimeUnit.MILLISECONDS);
-        return new Reply.Result(new byte[0]);
+    }
+
+    /** At a start, before anything has read the copy. */
+    static void finish(Bundle bundle, Store store) throws IOException {
+        if (Files.exists(bundle.directoryGivenUp())) {
+            store.dropDirectoryRecords();
+            PrivateFiles.delete(bundle.directoryBase());
+            PrivateFiles.delete(bundle.directoryGivenUp());
+        }
     }
 }

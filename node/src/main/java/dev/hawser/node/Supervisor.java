@@ -80,7 +80,9 @@ public final class Supervisor implements AutoCloseable {
             if (!stopped.isDone()) {
                 node = Node.start(config, threads);
                 startedAt = System.nanoTime();
-                node.alarms().raise("this node has restarted itself, after: " + cause);
+                if (!(cause instanceof FallBack.RestartException)) {
+                    node.alarms().raise("this node has restarted itself, after: " + cause);
+                }
             }
         }
     }

@@ -20,6 +20,8 @@ import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.Store;
 import dev.hawser.stores.StandIn;
 import dev.hawser.transport.Refusal;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one engine to its threads, links and keys: each side sees the other through this. */
@@ -242,6 +245,16 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void keepDirectoryBase(byte[] base) throws IOException {
         PrivateFiles.replace(parts.config().bundle().directoryBase(), base);
+    }
+
+    @Override
+    public void giveUpDirectory(LogPosition kept) throws IOException {
+        FallBack.to(parts, kept, true);
+    }
+
+    @Override
+    public @Nullable String setAside(String name, Stream<Entry> entries) throws IOException {
+        return SetAside.write(parts.config().data(), name, entries);
     }
 
     @Override

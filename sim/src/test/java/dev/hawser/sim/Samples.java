@@ -18,6 +18,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
@@ -25,6 +26,8 @@ import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
@@ -86,6 +89,20 @@ public final class Samples {
         });
         play();
         addWhatOnlyOperatorsSend();
+        addRecovery();
+    }
+
+    private void addRecovery() {
+        RecoveryRecord.Fork fork = new RecoveryRecord.Fork(new Id128(1, 2), LogPosition.origin(world.cluster(), 0));
+        RecoveryRecord record = RecoveryRecord.NONE.fork(0, fork, List.of(), List.of(1, 2)).signed(world.cluster(), 0,
+                world.keys.authority(0));
+        HardState entering = HardState.entering(record, false);
+        values.add(entering);
+        values.add(new Frame(world.cluster(),
+                List.of(new Message.InHistory(record.id(), new Message.AnnounceTerm(0, 0, entering.proof())),
+                        new Message.HistoryQuery(0, 3, record.id()),
+                        new Message.HistoryAnswer(0, 3, record, Message.HistoryAnswer.Hold.LOG),
+                        new Message.DirectoryHistory(record))));
     }
 
     private void addArchiveMessages(SealedBatch batch) {
@@ -115,7 +132,7 @@ public final class Samples {
         world.scheduler.run(2 * SECOND);
         world.machine(1).kill();
         world.machine(1).start();
-        operator.vouch(world.machine(1).boot(), false);
+        operator.vouch(world.machine(1).boot());
         operator.move(0, List.of(3, 2, 1));
         operator.rotateAuthority();
         world.scheduler.run(6 * SECOND);

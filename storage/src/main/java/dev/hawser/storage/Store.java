@@ -100,6 +100,12 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Keeps a record that belongs to no shard, for ever. Notes count from 0. */
     void addDirectoryRecord(byte[] directoryRecord);
 
+    /** Forgets every note, before any is read. That is durable once the next note is. */
+    void dropDirectoryRecords();
+
+    /** Call it before storing anything that holds a recovery. Releases that know none then refuse the folder by its format. */
+    void expectRecoveries();
+
     /** Starts making all writes so far durable, and returns the ticket that {@link #synced()} will then reach. */
     long flush();
 

@@ -8,86 +8,126 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code node vouch}. */
-@Command(description = "Give your word that a restarted node's disk was not restored from a copy, so that its shards can go on without a member that stays away. It needs no quorum, and lasts until the node's next start.")
+@Command(description = "Give your word that a restarted node's disk was not restored from a copy, so that its shards can go on without a member that stays away. It needs no quorum, and lasts until the node's next start. With --accept-loss, recover shards that have lost data.")
 public final class NodeVouch extends AdminCommand {
     record Vouched(int node, boolean acceptLoss, int replicas) {}
 
-    @Parameters(paramLabel = "N", arity = "1..*", description = "The nodes.")
+    @Parameters(paramLabel = "N", arity = "0..*", description = "The nodes.")
     private List<Integer> nodes = new ArrayList<>();
 
-    @Option(names = "--accept-loss", description = "Go on without what an emptied or damaged disk held. Acknowledged events may be lost for good.")
+    @Option(names = "--accept-loss", description = "Recover the shards that cannot come back without these nodes' data, from the best copies in reach. Acknowledged events may be lost for good.")
     private boolean acceptLoss;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "600", description = "After a loss, stop waiting for the archive after this long (default: ${DEFAULT-VALUE}). The vouch stands.")
+    @Option(names = "--put-back", description = "With --accept-loss: every data folder has been put back from a copy, so recover every shard, even if that brings back revoked credentials. It needs no nodes.")
+    private boolean putBack;
+
+    @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. It may be repeated.")
+    private List<Integer> from = new ArrayList<>();
+
+    @Option(names = "--without-archive", description = "With --accept-loss: go on although the archive's store is down. Until `archive flush` succeeds, a restore may bring back what was given up.")
+    private boolean withoutArchive;
+
+    @Option(names = "--dry-run", description = "With --accept-loss: say where each shard would go on, and change nothing.")
+    private boolean dryRun;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "600", description = "Stop waiting for recovered shards to serve after this long (default: ${DEFAULT-VALUE}). The recovery stands.")
     private int seconds;
 
     @Override
     protected void checkUsage() {
         requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
+        if (!acceptLoss && (putBack || withoutArchive || dryRun || !from.isEmpty())) {
+            throw CliException.usage("--put-back, --from, --without-archive and --dry-run go with --accept-loss");
+        }
+        if (nodes.isEmpty() && !putBack) {
+            throw CliException.usage("name one or more nodes");
+        }
     }
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        ClusterStatus first = admin.survey();
-        // Before anything is given up.
-        nodes.forEach(node -> report(first, node));
-        Salvage salvage = new Salvage(admin, nodes, terminal());
-        ClusterStatus status = acceptLoss ? salvage.fallBack(first) : first;
-        List<Integer> spared = Salvage.stranded(status);
-        List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
-        Authority authority = admin.authority();
-        ToIntFunction<NodeStatus> vouch = report -> admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(),
-                authority.signingKey(), report.node(), report.boot(), new SecureRandom().nextLong(), acceptLoss),
-                acceptLoss
-                        ? Stream.concat(spared.stream(), Salvage.movedOn(status, report.node())).distinct().toList()
-                        : spared);
-        String action = acceptLoss ? "accept the loss on " : "vouch for ";
-        for (NodeStatus report : reports) {
-            admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());
-            int replicas = vouch.applyAsInt(report);
-            print(new Vouched(report.node(), acceptLoss, replicas),
-                    (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
-                            + report.node() + ", for " + Names.count(replicas, "replica") + ".");
-        }
+        ClusterStatus status = admin.survey();
+        Stream.concat(nodes.stream(), from.stream()).forEach(node -> member(status.topology(), node));
         if (acceptLoss) {
-            salvage.repeat(reports, spared, vouch);
-            salvage.recall(status);
+            from.forEach(node -> report(status, node));
+            acceptLoss(admin, status, new TreeSet<>(putBack ? status.reports().keySet() : nodes));
+        } else {
+            vouch(admin, status);
         }
-        if (!mayServe(status.shard(Shards.DIRECTORY))
-                || !admin.record(new Change.Remark(action + Names.nodes(new TreeSet<>(nodes))))) {
+    }
+
+    private void acceptLoss(Admin admin, ClusterStatus status, Set<Integer> lost) throws InterruptedException {
+        List<Integer> running = lost.stream().filter(node -> !dryRun && status.reports().containsKey(node)).toList();
+        // Without the authority, nothing is begun.
+        var _ = admin.authority();
+        running.forEach(node -> admin.calls().announce(node, Admin.actor(), "accept the loss on node " + node));
+        List<RecoveryRecord> made = new Salvage(admin, terminal(), status,
+                new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds))
+                .run();
+        for (int node : running) {
+            int replicas = (int) made.stream().filter(record -> record.founders().contains(node)).count();
+            print(new Vouched(node, true, replicas),
+                    "Accepted the loss on node " + node + ", for " + Names.count(replicas, "replica") + ".");
+        }
+        if (!dryRun && !admin.record(new Change.Remark("accept the loss on " + Names.nodes(lost)))) {
             noteUnlisted();
         }
-        // Also those that serve already, so that running this again cannot succeed where it has just failed.
-        salvage.awaitArchived(status, shard -> acceptLoss || shard.isDownAfterALoss(), seconds);
+    }
+
+    private void vouch(Admin admin, ClusterStatus status) throws InterruptedException {
+        List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
+        Authority authority = admin.authority();
+        for (NodeStatus report : reports) {
+            admin.calls().announce(report.node(), Admin.actor(), "vouch for node " + report.node());
+            int replicas = admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(),
+                    report.node(), report.boot(), new SecureRandom().nextLong(), false));
+            print(new Vouched(report.node(), false, replicas),
+                    "Vouched for node " + report.node() + ", for " + Names.count(replicas, "replica") + ".");
+        }
+        // To vouch for a node whose loss has been accepted is to go on from its empty disk, without the members that are away.
+        Set<Integer> emptied = nodes.stream().filter(node -> status.histories(node).lossAccepted())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (!emptied.isEmpty()) {
+            new Salvage(admin, terminal(), status, Salvage.Consent.withoutTheSilent(emptied),
+                    Duration.ofSeconds(seconds))
+                    .run();
+        }
+        if (!mayServe(status.shard(Shards.DIRECTORY))
+                || !admin.record(new Change.Remark("vouch for " + Names.nodes(new TreeSet<>(nodes))))) {
+            noteUnlisted();
+        }
     }
 
     /** An operator who vouches for one node at a time should not wait for a directory that cannot be back yet. */
     private boolean mayServe(ShardStatus directory) {
-        return acceptLoss || directory.electorates().stream().allMatch(voters -> voters.stream()
+        return directory.electorates().stream().allMatch(voters -> voters.stream()
                 .filter(node -> nodes.contains(node) || directory.isRecovered(node))
                 .count() >= Shards.majority(voters.size()));
     }
 
     private NodeStatus report(ClusterStatus status, int node) {
-        member(status.topology(), node);
         NodeStatus report = status.reports().get(node);
         if (report == null) {
             throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
         }
-        if (!acceptLoss && count(report, RecoveryStatus.EMPTY) > 0 && count(report, RecoveryStatus.UNVERIFIED) == 0) {
+        if (!acceptLoss && !report.histories().lossAccepted() && count(report, RecoveryStatus.EMPTY) > 0
+                && count(report, RecoveryStatus.UNVERIFIED) == 0) {
             throw CliException.failed("node " + node + " found its disk empty or damaged, so it cannot be vouched for;"
                     + " `hawser status` says what can be done");
         }

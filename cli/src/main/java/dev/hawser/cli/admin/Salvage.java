@@ -1,213 +1,274 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ArchiveSummary;
-import dev.hawser.admin.BundleMemory;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
-import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.ShardStatus;
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.recovery.LogCopy;
+import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * What an accepted loss takes besides the vouches, if the best copy is not one that the members can simply elect.
- *
- * @param nodes those whose loss is accepted
+ * Recovers shards: it halts their replicas, signs a record of where each goes on, archives that, and hands it over. The directory
+ * comes first. Running it again after any failure is safe. See {@code journal/named-recoveries.md}.
  */
-record Salvage(Admin admin, List<Integer> nodes, Terminal terminal) {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration REPEAT_PATIENCE = Duration.ofSeconds(15);
-    /** A shard that has just been recalled, or whose member is slow to answer, looks for a moment as if it would stay down. */
-    private static final Duration RETURN_PATIENCE = Duration.ofSeconds(10);
+final class Salvage {
+    /** So many are halted at a time. */
+    private static final int SHARDS_AT_ONCE = 256;
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
-     * Takes the bundles back to the best copy of the directory, where they are ahead of it, and returns the status after that.
-     * It refuses if they know of more than orders that can be given again at leisure.
-     */
-    ClusterStatus fallBack(ClusterStatus status) throws InterruptedException {
-        ShardStatus directory = status.shard(Shards.DIRECTORY);
-        if (!directory.hasLostAMajority() || !isNamed(directory)) {
-            return status;
-        }
-        Map<Integer, BundleMemory> memories = Admin.await(admin.calls().memories(status.reports().keySet())).given();
-        Optional<NodeStatus> best = status.reports().values().stream().filter(report -> {
-            ReplicaStatus replica = directory.replicas().get(report.node());
-            return report.directoryVersion() > 0 && (!report.backfilling() || (replica != null && replica.isCopy()));
-        }).max(Comparator.comparingLong(NodeStatus::directoryVersion));
-        // The directory's own log can make the deltas that a member has yet to apply.
-        long held = Math.max(best.map(NodeStatus::directoryVersion).orElse(0L), directory.replicas().values().stream()
-                .filter(ReplicaStatus::isCopy).mapToLong(ReplicaStatus::commit).max().orElse(0));
-        List<Integer> ahead = memories.entrySet().stream().filter(each -> each.getValue().reach() > held)
-                .map(Map.Entry::getKey).toList();
-        if (ahead.isEmpty()) {
-            return status;
-        }
-        int source = best.map(NodeStatus::node).filter(memories::containsKey)
-                .orElseThrow(() -> refusal("no node of this release that answers has the directory's log"));
-        Topology copy = Admin.await(admin.calls().directoryAt(source)).topology();
-        requireNothingEnded(status, memories, copy, source);
-        LogPosition end = Admin.await(admin.calls().position(source, best.get().directoryVersion()))
-                .orElseThrow(() -> refusal("the best copy of the directory is from before `hawser cluster upgrade`"));
-        List<Integer> restarting = ahead.stream().filter(copy::hasNode).toList();
-        Admin.await(admin.calls().fallBack(restarting, end)).failed().forEach((node, why) -> {
-            throw CliException.failed("node " + node + " did not go back to the best copy of the directory: " + why
-                    + "; run this again");
-        });
-        terminal.note("No disk has the directory's entries after " + end.index() + ", so those orders are lost."
-                + " Give them again, and delete the bundle of any node that they added. Restarting "
-                + Names.nodes(restarting) + ".");
-        return await(now -> restarting.stream().allMatch(node -> {
-            NodeStatus report = now.reports().get(node);
-            return report != null && report.boot() != Objects.requireNonNull(status.reports().get(node)).boot()
-                    && report.directoryVersion() >= end.index();
-        }), "not all of " + Names.nodes(restarting) + " are back; run this again when they are");
-    }
-
-    private static void requireNothingEnded(ClusterStatus status, Map<Integer, BundleMemory> memories, Topology copy,
-            int source) {
-        String lacks = "the best copy of the directory, on node " + source + ", lacks ";
-        BundleMemory ofCopy = Objects.requireNonNull(memories.get(source));
-        memories.forEach((node, memory) -> memory.endedSince(copy, ofCopy).ifPresent(what -> {
-            throw refusal(lacks + what + ", of which node " + node + " knows");
-        }));
-        status.reports().forEach((node, report) -> report.replicas().stream()
-                .filter(replica -> replica.configuration().target() > copy.placement(replica.shard()).ordered())
-                .findFirst().ifPresent(replica -> {
-                    throw refusal(lacks + "a move of shard " + replica.shard() + ", which node " + node + " has made");
-                }));
-    }
-
-    private static CliException refusal(String why) {
-        return CliException.failed(why + ", so no loss was accepted. Start a node that has more of it, put a disk back,"
-                + " or restore the cluster from its archive; \"Recover a shard\" in the manual has a last resort");
-    }
-
-    /** The shards that must not go on from what their members have, since another node has more. */
-    static List<Integer> stranded(ClusterStatus status) {
-        return status.shards().stream().filter(shard -> !status.holdersToRecall(shard).isEmpty()).map(ShardStatus::id)
-                .toList();
-    }
-
-    /** Those that a node's emptied replica would found a second time, since it cannot know that they have moved on. */
-    static Stream<Integer> movedOn(ClusterStatus status, int node) {
-        return status.shards().stream().filter(shard -> shard.placement().hosts(node) && shard.hasLeft(node))
-                .map(ShardStatus::id);
-    }
-
-    /**
-     * Vouches again while a shard waits for it. A node passes over each shard that it takes to have a leader, and for a moment
-     * after it starts, it takes the winner of the last term for one.
-     */
-    void repeat(List<NodeStatus> reports, List<Integer> spared, ToIntFunction<NodeStatus> vouch)
-            throws InterruptedException {
-        Deadline deadline = new Deadline(REPEAT_PATIENCE);
-        while (true) {
-            List<ShardStatus> shards = admin.survey().allShards().stream().filter(shard -> !spared.contains(shard.id()))
-                    .toList();
-            List<NodeStatus> awaited = reports.stream()
-                    .filter(report -> shards.stream().anyMatch(shard -> shard.awaitsLossOn(report.node()))).toList();
-            if (awaited.isEmpty()) {
-                return;
-            }
-            if (!deadline.pause()) {
-                terminal.note("hawser: the loss is not accepted for shards that still have a leader, as seen from "
-                        + Names.nodes(awaited.stream().map(NodeStatus::node).toList()) + "; see `hawser status`");
-                return;
-            }
-            for (NodeStatus report : awaited) {
-                int more = vouch.applyAsInt(report);
-                if (more > 0) {
-                    terminal.note("Accepted the loss on node " + report.node() + ", for "
-                            + Names.count(more, "more replica") + ".");
-                }
-            }
-        }
-    }
-
-    /** Gives the stranded shards back to the nodes that have them. */
-    void recall(ClusterStatus first) throws InterruptedException {
-        List<Integer> shards = recalls(first).stream().map(Change.Recall::shard).toList();
-        if (!shards.isEmpty()) {
-            await(now -> now.shard(Shards.DIRECTORY).serving(),
-                    "the directory takes no orders, so nothing was done for "
-                            + Names.shards(shards) + "; mend it as `hawser status` says, and run this again");
-            Judgement.order(admin, this::recalls).changes()
-                    .forEach(recall -> terminal.note("Shard " + recall.shard() + " goes on from the best copy on "
-                            + Names.nodes(recall.holders()) + ", and then moves to its members."));
-        }
-    }
-
-    private List<Change.Recall> recalls(ClusterStatus status) {
-        return stranded(status).stream().map(status::shard).filter(this::isNamed)
-                .map(shard -> new Change.Recall(shard.id(), shard.placement().ordered(), status.holdersToRecall(shard)))
-                .limit(Mover.PLACES_PER_ORDER).toList();
-    }
-
-    /**
-     * Returns once the archive shows where the shards went on, since until then a restore would bring back what they gave up. It
-     * leaves those that stay down to the vouch that brings them back.
+     * What the operator has agreed to.
      *
-     * @param before the status before the vouches
+     * @param lost the nodes without whose data the shards may go on
+     * @param withoutSilent those nodes' shards may also go on without any member that does not answer
+     * @param putBack every shard gets a new history, even one that serves
+     * @param from the nodes whose copies are chosen, where they have one
      */
-    void awaitArchived(ClusterStatus before, Predicate<ShardStatus> concerned, int seconds)
-            throws InterruptedException {
-        Flush flush = new Flush(admin,
-                before.allShards().stream().filter(this::isNamed).filter(concerned).map(ShardStatus::id).toList());
-        if (flush.left().isEmpty() || ArchiveSummary.of(before).location() == null) {
+    record Consent(Set<Integer> lost, boolean withoutSilent, boolean putBack, List<Integer> from,
+            boolean withoutArchive, boolean dryRun) {
+        static Consent withoutTheSilent(Set<Integer> lost) {
+            return new Consent(lost, true, false, List.of(), false, false);
+        }
+    }
+
+    private final Admin admin;
+    private final RecoveryCalls calls;
+    private final Terminal terminal;
+    private final Consent consent;
+    private final Deadline deadline;
+    /** One name serves every shard, which keeps short a cursor that spans them. */
+    private final Id128 history = Id128.random(RANDOM);
+    /** The shards that are left down, by reason. */
+    private final Map<String, Set<Integer>> left = new TreeMap<>();
+    private final List<RecoveryRecord> made = new ArrayList<>();
+    private ClusterStatus status;
+
+    Salvage(Admin admin, Terminal terminal, ClusterStatus status, Consent consent, Duration patience) {
+        this.admin = admin;
+        this.terminal = terminal;
+        this.status = status;
+        this.consent = consent;
+        calls = new RecoveryCalls(admin);
+        deadline = new Deadline(patience);
+    }
+
+    /** Returns the records, once their shards serve. */
+    List<RecoveryRecord> run() throws InterruptedException {
+        boolean directoryIsDue = isDue(status.shard(Shards.DIRECTORY));
+        List<Integer> nodes = status.reports().keySet().stream()
+                .filter(node -> directoryIsDue || consent.lost.contains(node)).toList();
+        requireThisRelease(nodes);
+        if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
+            // Before any bundle is changed.
+            var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
+            status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), consent.putBack,
+                    consent.dryRun).align(status, nodes);
+        }
+        if (!consent.dryRun) {
+            calls.acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
+        }
+        if (isDue(status.shard(Shards.DIRECTORY))) {
+            recover(List.of(Shards.DIRECTORY));
+            awaitServing();
+        }
+        for (List<Integer> some : status.shards().stream().filter(this::isDue).map(ShardStatus::id)
+                .gather(Gatherers.windowFixed(SHARDS_AT_ONCE)).toList()) {
+            recover(some);
+        }
+        awaitServing();
+        left.forEach((why, shards) -> terminal.note("Still down: " + Names.shards(shards) + ", since " + why + "."));
+        awaitArchived();
+        return made;
+    }
+
+    /** Whether the shard needs a recovery, and the operator has agreed to all that it could lose. */
+    private boolean isDue(ShardStatus shard) {
+        if (consent.putBack) {
+            return true;
+        }
+        if (!status.needsRecovery(shard) || Collections.disjoint(shard.placement().hosts(), consent.lost)) {
+            return false;
+        }
+        List<Integer> emptied = shard.voters().stream().filter(node -> shard.hasLostData(node) && !isAccepted(node))
+                .toList();
+        List<Integer> unnamed = emptied.size() >= Shards.majority(shard.voters().size())
+                ? emptied
+                : status.couldStillSave(shard).stream().filter(node -> !isAccepted(node)).toList();
+        if (!unnamed.isEmpty()) {
+            leave(shard.id(), "the disks of " + Names.nodes(unnamed) + " may have more; start them, or name them too");
+        }
+        return unnamed.isEmpty();
+    }
+
+    private boolean isAccepted(int node) {
+        return consent.lost.contains(node) || status.histories(node).lossAccepted()
+                || (consent.withoutSilent && status.silent().containsKey(node));
+    }
+
+    private void leave(int shard, String why) {
+        left.computeIfAbsent(why, _ -> new TreeSet<>()).add(shard);
+    }
+
+    private void recover(List<Integer> due) throws InterruptedException {
+        requireThisRelease(holders(due));
+        List<RecoveryPlan> plans = plan(due, calls.copies(holders(due), due));
+        List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
+        Map<Integer, List<RecoveryRecord>> archived = archived(shards);
+        if (consent.dryRun || shards.isEmpty()) {
+            plans.forEach(plan -> terminal.note("Would recover " + describe(plan) + "."));
             return;
         }
-        terminal.note("Waiting until the archive shows where the shards go on. They do not wait for that.");
-        Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
-        Deadline grace = new Deadline(RETURN_PATIENCE);
-        while (true) {
-            ClusterStatus status = Waiting.outlast(deadline, admin::survey);
-            flush.ask(status);
-            if (flush.left().isEmpty()) {
+        reseat(plans.stream().filter(plan -> !plan.canElect()).map(RecoveryPlan::reseating).toList());
+        long command = RANDOM.nextLong();
+        List<Integer> nodes = holders(shards);
+        Authority authority = admin.authority();
+        Map<RecoveryRecord, RecoveryPlan> records = new LinkedHashMap<>();
+        try {
+            for (RecoveryPlan plan : plan(shards, calls.halt(command, nodes, shards))) {
+                if (plan.canElect()) {
+                    records.put(plan
+                            .record(history, !consent.putBack,
+                                    archived.getOrDefault(plan.shard(), List.of()))
+                            .signed(admin.cluster(), authority.epoch(), authority.signingKey()), plan);
+                } else {
+                    leave(plan.shard(), "its best copy is not a member's; run this again once the directory serves");
+                }
+            }
+            archive(List.copyOf(records.keySet()));
+        } catch (CliException failure) {
+            calls.found(command, nodes, List.of());
+            throw failure;
+        }
+        calls.found(command, nodes, List.copyOf(records.keySet()));
+        made.addAll(records.keySet());
+        records.forEach((record, plan) -> terminal
+                .note("Recovered " + describe(plan) + ", as history " + RecoveryRecord.name(record.id()) + "."));
+    }
+
+    private static String describe(RecoveryPlan plan) {
+        long index = plan.chosen().last().index();
+        return Names.shards(List.of(plan.shard()))
+                + (index == 0
+                        ? " with no entries, since no copy is left"
+                        : " from entry " + index + " on node " + plan.source());
+    }
+
+    /** The nodes that answer, and have or should have any of these shards. */
+    private List<Integer> holders(List<Integer> shards) {
+        return status.reports().values().stream()
+                .filter(report -> Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
+                        .anyMatch(replica -> shards.contains(replica.shard())))
+                .map(NodeStatus::node).toList();
+    }
+
+    /** A cluster that has lost a node or its directory cannot raise its level, so a recovery does not ask for that. */
+    private void requireThisRelease(List<Integer> nodes) {
+        List<Integer> older = status.reports().values().stream()
+                .filter(report -> nodes.contains(report.node()) && report.version().newestLevel() < Build.FOURTH_LEVEL)
+                .map(NodeStatus::node).toList();
+        if (!older.isEmpty()) {
+            throw CliException.failed("an earlier release runs on " + Names.nodes(older) + ", and cannot take part in a"
+                    + " recovery; start this release there, and run this again. The level need not be raised");
+        }
+    }
+
+    private List<RecoveryPlan> plan(List<Integer> shards, Map<Integer, Map<Integer, LogCopy>> copies) {
+        List<RecoveryPlan> plans = new ArrayList<>();
+        for (int shard : shards) {
+            try {
+                plans.add(RecoveryPlan.of(status.topology(), status.eraTerm(), shard,
+                        copies.getOrDefault(shard, Map.of()), consent.from));
+            } catch (RecoveryPlan.RefusedException refusal) {
+                leave(shard, String.valueOf(refusal.getMessage()));
+            }
+        }
+        return plans;
+    }
+
+    private void reseat(List<Change.Recall> changes) throws InterruptedException {
+        if (!changes.isEmpty() && status.shard(Shards.DIRECTORY).serving()) {
+            admin.awaitSpread(admin.order(changes));
+            status = admin.survey();
+        }
+    }
+
+    private Map<Integer, List<RecoveryRecord>> archived(List<Integer> shards) {
+        try {
+            return consent.withoutArchive || shards.isEmpty()
+                    ? Map.of()
+                    : new RecoveryArchive(admin, status).known(shards);
+        } catch (CliException failure) {
+            throw storeIsDown(failure);
+        }
+    }
+
+    private void archive(List<RecoveryRecord> records) {
+        try {
+            if (!consent.withoutArchive) {
+                new RecoveryArchive(admin, status).put(records);
+            }
+        } catch (CliException failure) {
+            throw storeIsDown(failure);
+        }
+    }
+
+    private static CliException storeIsDown(CliException failure) {
+        return CliException.failed("the recovery must reach the archive first, and " + failure.getMessage()
+                + ". Mend the store and run this again. Or add --without-archive: until `hawser archive flush` then succeeds,"
+                + " a restore may bring back what was given up");
+    }
+
+    private void awaitServing() throws InterruptedException {
+        while (!made.isEmpty()) {
+            status = Waiting.outlast(deadline, admin::survey);
+            List<Integer> down = made.stream().map(RecoveryRecord::shard).filter(id -> !status.shard(id).serving())
+                    .toList();
+            if (down.isEmpty()) {
                 return;
             }
-            terminal.progress(flush.progress());
-            if (!flush.left().stream().allMatch(status::needsAnOperator)) {
-                grace = new Deadline(RETURN_PATIENCE);
-            } else if (!grace.pause()) {
-                terminal.note("Still down: " + Names.shards(flush.left())
-                        + ". Go on as `hawser status` says, and end with `hawser archive flush`.");
-                return;
-            }
+            terminal.progress("Waiting for the members of " + Names.shards(down) + " to copy the log");
             if (!deadline.pause()) {
-                throw CliException.failed("the vouch stands, but until `hawser archive flush` succeeds, a restore may"
-                        + " bring back what was given up. After " + seconds + " s, " + flush.whyNotDone(status));
+                throw CliException.failed("there are still no writes to " + Names.shards(down)
+                        + "; see `hawser status`, and run this again if it says so");
             }
         }
     }
 
-    private boolean isNamed(ShardStatus shard) {
-        return !Collections.disjoint(shard.placement().current(), nodes);
-    }
-
-    private ClusterStatus await(Predicate<ClusterStatus> done, String otherwise) throws InterruptedException {
-        Deadline deadline = new Deadline(PATIENCE);
-        do {
-            ClusterStatus status = admin.survey();
-            if (done.test(status)) {
-                return status;
+    /** A volume of the new history shows a restore that the recovery took effect. Until then it asks which history to take. */
+    private void awaitArchived() throws InterruptedException {
+        if (consent.withoutArchive || ArchiveSummary.of(status).location() == null) {
+            return;
+        }
+        Flush flush = new Flush(admin, made.stream().map(RecoveryRecord::shard).toList());
+        for (flush.ask(status); !flush.left().isEmpty(); flush.ask(status)) {
+            terminal.progress(flush.progress());
+            if (!deadline.pause()) {
+                throw CliException.failed("the recovery stands, but " + flush.whyNotDone(status)
+                        + "; run `hawser archive flush` until it succeeds");
             }
-        } while (deadline.pause());
-        throw CliException.failed(otherwise);
+            status = Waiting.outlast(deadline, admin::survey);
+        }
     }
 }

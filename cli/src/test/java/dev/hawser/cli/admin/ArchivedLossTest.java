@@ -30,14 +30,13 @@ class ArchivedLossTest {
             Path away = unmount();
             cluster.start(1, 2, 3);
             cluster.awaitSaying("node vouch --accept-loss 1 2");
-            cluster.refused("node vouch --accept-loss 1 2 --timeout 2", UNMARKED);
-            awaitRecovered(cluster);
-            cluster.refused("node vouch --accept-loss 1 2 --timeout 2", UNMARKED);
-
+            cluster.refused("node vouch --accept-loss 1 2", UNMARKED);
+            cluster.awaitSaying("node vouch --accept-loss 1 2");
             Files.move(away, dir.resolve("vault"));
             cluster.ok("node vouch --accept-loss 1 2");
+            awaitRecovered(cluster);
             cluster.stop(1, 2, 3);
-            assertRestoreAsks(cluster);
+            cluster.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
         }
     }
 
@@ -50,9 +49,10 @@ class ArchivedLossTest {
             loseDisks(cluster, 2);
             unmount();
             cluster.start(2, 3);
-            cluster.awaitSaying("node vouch --accept-loss 2");
+            cluster.awaitSaying("node vouch --accept-loss 1 2");
             assertTrue(cluster.ok("node vouch --accept-loss 2").err().contains("Still down"));
-            cluster.refused("node vouch 2 3 --timeout 15", UNMARKED);
+            cluster.refused("node vouch 2 3", UNMARKED);
+            cluster.ok("node vouch --accept-loss 1 2 --without-archive");
             awaitRecovered(cluster);
         }
     }

@@ -1,14 +1,21 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.Sparing;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
+import dev.hawser.node.operations.RecoveryOperations;
 import dev.hawser.protocol.Shards;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,10 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 class LostMajorityTest {
     @TempDir
@@ -76,10 +79,7 @@ class LostMajorityTest {
             }
             loseTheOtherDisks(cluster);
             var vouch = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss 1 2"));
-            cluster.await("both stop, to be started again",
-                    () -> cluster.running(1).stopped().isDone() && cluster.running(2).stopped().isDone());
-            cluster.stop(1, 2);
-            cluster.start(1, 2);
+            restartWhenStopped(cluster, 1, 2);
             assertTrue(vouch.get().err().contains("those orders are lost"));
             assertServes(cluster);
         }
@@ -111,21 +111,58 @@ class LostMajorityTest {
         }
     }
 
-    /** A node that has just started passes over some replicas. Here each passes over all, the first time. */
+    /** The shard's first record reaches only the emptied nodes, which then have no log to go on from. */
     @Test
-    void aLossIsAcceptedAgainForReplicasThatWerePassedOver() throws Exception {
+    void aRecoveryThatFailsHalfWayIsRunAgain() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             stopNode3(cluster);
             loseTheOtherDisks(cluster);
-            for (int node = 1; node <= 2; node++) {
-                AtomicBoolean asked = new AtomicBoolean();
-                cluster.replace(node, AdminClient.VOUCH, honest -> (credential, call) -> asked.getAndSet(true)
-                        ? honest.call(credential, call)
-                        : new Reply.Result(new byte[]{'0'}));
-            }
-            assertTrue(cluster.ok("node vouch --accept-loss 1 2").err().contains("more replica"));
+            assertTrue(cluster.ok("node vouch --accept-loss 1 2 --dry-run").err().contains("Would recover shard 0"));
+            AtomicInteger calls = new AtomicInteger();
+            cluster.replace(3, RecoveryOperations.FOUND, honest -> (credential, call) -> calls.incrementAndGet() != 2
+                    ? honest.call(credential, call)
+                    : Reply.Failure.of(ErrorCode.BAD_REQUEST, "not now"));
+            cluster.refused("node vouch --accept-loss 1 2", "run this again");
+            cluster.awaitSaying("different histories");
+            assertTrue(cluster.ok("node vouch --accept-loss 1 2").err().contains("Recovered shard 0 from entry"));
             assertServes(cluster);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node vouch --accept-loss 1 2", "node vouch 2 3"})
+    void aShardGoesOnWithoutAMemberThatCouldSaveItOnlyOnceThatIsAgreed(String agreement) throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            stopNode3(cluster);
+            assertEquals(0, cluster.run(cluster.profile, new byte[]{'8'}, "append acme account --id given-up").exit());
+            cluster.ok("tenant create given-up");
+            cluster.stop(1, 2);
+            cluster.emptyDisk(2);
+            cluster.start(2, 3);
+            cluster.awaitSaying("node vouch --accept-loss 1 2");
+            assertTrue(cluster.ok("node vouch --accept-loss 2").err().contains("Still down"));
+            cluster.ok(agreement);
+            assertServes(cluster);
+
+            cluster.start(1);
+            restartWhenStopped(cluster, 1);
+            cluster.await("it has rejoined", () -> cluster.run("read acme account --raw --node 1").out().equals("7"));
+            cluster.awaitAtRest();
+            assertNull(cluster.running(1).engine().directory().tenant("given-up"));
+            try (var files = Files.list(cluster.bundle(1).resolve("data/set-aside"))) {
+                assertTrue(Files.readString(files.findFirst().orElseThrow()).contains("\"id\":\"given-up\""));
+            }
+            cluster.stop(1);
+            cluster.ok("verify --data " + cluster.bundle(1).resolve("data"));
+        }
+    }
+
+    /** As their supervisors would. */
+    static void restartWhenStopped(OperatedCluster cluster, int... nodes) throws Exception {
+        cluster.await("they stop, to be started again",
+                () -> IntStream.of(nodes).allMatch(node -> cluster.running(node).stopped().isDone()));
+        cluster.stop(nodes);
+        cluster.start(nodes);
     }
 
     private static void stopNode3(OperatedCluster cluster) throws Exception {
@@ -157,7 +194,8 @@ class LostMajorityTest {
         try (var cluster = new OperatedCluster(dir, 1, 1, Map.of());
                 HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
             String refusal = new AdminClient(client)
-                    .fallBack(List.of(1), cluster.running(1).engine().directory().position()).get().failed().get(1);
+                    .fallBack(List.of(1), cluster.running(1).engine().directory().position(), false).get().failed()
+                    .get(1);
             assertTrue(refusal.contains("authority file"), refusal);
         }
     }
@@ -181,7 +219,7 @@ class LostMajorityTest {
 
             String accept = "node vouch --accept-loss " + Names.arguments(after);
             cluster.awaitSaying(accept);
-            cluster.awaitSaying("A copy from either side of a move is left on");
+
             try (Admin admin = Admin.connect(cluster.profile)) {
                 cluster.await("its holders are needed",
                         () -> Sparing.ofStop(admin.survey(), Set.copyOf(before)).shardsAtRisk().contains(0));
@@ -224,7 +262,7 @@ class LostMajorityTest {
     }
 
     @Test
-    void aBundleThatKnowsOfALostMoveOfTheDirectorySaysWhatMendsIt() throws Exception {
+    void aPutBackToBeforeAMoveOfTheDirectoryNeedsNoEditOfTheBundles() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             int[] all = {1, 2, 3};
             append(cluster);
@@ -234,13 +272,12 @@ class LostMajorityTest {
                         admin.directory().topology().placement(Shards.DIRECTORY).current().reversed())));
             }
             awaitInTrust(cluster, "directory-generation", all);
-            putBack(cluster, "directory-position.*\n", all);
-            cluster.awaitSaying("begin with `directory-`");
+            putBack(cluster, "", all);
+            cluster.awaitSaying("--put-back");
             assertEquals(1, cluster.run("status --check").exit());
-
-            cluster.stop(all);
-            deleteFromTrust(cluster, "directory-.*\n", all);
-            cluster.start(all);
+            var recovery = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss --put-back"));
+            restartWhenStopped(cluster, all);
+            assertTrue(recovery.get().err().contains("Recovered the directory"));
             assertServes(cluster);
             assertForwards(cluster, all);
         }

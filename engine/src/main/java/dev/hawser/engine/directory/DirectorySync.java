@@ -8,6 +8,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -84,6 +85,11 @@ public final class DirectorySync {
     /** Whether every delta from the genesis on is stored here. From any thread. */
     public boolean hasAllDeltas() {
         return backfill.isDone();
+    }
+
+    /** The history that the copy is in. It is certain only once the node {@linkplain #hasAllDeltas has all deltas}. */
+    public RecoveryRecord history() {
+        return stored.history();
     }
 
     StoredDeltas stored() {
@@ -177,6 +183,7 @@ public final class DirectorySync {
     public void tick() {
         noteRepairs.tick();
         pinner.tick();
+        pinner.watch(chain.after());
         backfill.tick();
         handovers.tick();
         bases.tick();
@@ -198,9 +205,17 @@ public final class DirectorySync {
     private void reportForks() {
         failureDetector.peers(heartbeat -> heartbeat.directoryVersion() <= loop.directory.version()
                 && !failureDetector.holdsDirectoryOf(heartbeat)).stream().filter(forked::add)
-                .forEach(peer -> loop.alarm("this node and node " + peer + " have different histories of the directory."
-                        + " Stop the one that most nodes differ from, empty its data folder, and start it. If it was away"
-                        + " when orders were lost, also delete its bundle's `directory` file, and the `directory-` lines of keys/trust"));
+                .forEach(peer -> loop.alarm(forkAlarm(peer)));
+        if (!forked.isEmpty()) {
+            failureDetector.peers(failureDetector::holdsDirectoryOf).stream().filter(forked::remove)
+                    .forEach(peer -> loop.mended(forkAlarm(peer)));
+        }
+    }
+
+    private static String forkAlarm(int peer) {
+        return "this node and node " + peer
+                + " have different histories of the directory. Unless that mends itself, run"
+                + " `hawser node vouch --accept-loss N` for the one that most nodes differ from";
     }
 
     private void pull(int from) {

@@ -220,6 +220,11 @@ public final class DirectoryWriter {
         }));
     }
 
+    /** See {@link LogRefill#beforeRecovery}. It may replace the replica. */
+    public void refill(HostedShard shard) {
+        refill.beforeRecovery(shard);
+    }
+
     public void publish() {
         HostedShard shard = shards.get(Shards.DIRECTORY);
         long after = loop.directory.version();

@@ -55,6 +55,14 @@ final class LogRefill {
         return true;
     }
 
+    /** A recovery goes on from a member's log, so that must have every order in force. */
+    void beforeRecovery(HostedShard shard) {
+        if (!shard.replica.log().holds(loop.directory.position())) {
+            retryAt = loop.now();
+            refill(shard);
+        }
+    }
+
     /** It holds up the loop for as long as it takes to read the directory. */
     private boolean refill(HostedShard shard) {
         if (!sync.hasAllDeltas() || loop.now() - retryAt < 0) {
@@ -67,8 +75,7 @@ final class LogRefill {
         }
         loop.platform
                 .log("the directory's log lacks entries that are in force, so it is made again from this node's copy");
-        Replica replica = shards.replaceLog(shard).replica;
-        LogResets.succeed(replica, shard.replica);
+        Replica replica = shards.replaceLog(shard, shard.replica.hardState()).replica;
         entries.forEach(entry -> LogResets.refill(replica,
                 new SealedBatch(List.of(entry), flusher.signer().seal(entry.hash()))));
         return true;

@@ -23,12 +23,20 @@ final class Pinner {
     }
 
     private final Loop loop;
+    private final String unreached;
     private final FailureDetector failureDetector;
     private Signers covered;
     private @Nullable LogPosition next;
+    private long nearest;
+    private long nearedAt;
+    private boolean alarmed;
 
     Pinner(Loop loop, FailureDetector failureDetector) {
         this.loop = loop;
+        nearedAt = loop.now();
+        unreached = "this node's bundle knows more of the directory than its peers have. If you have put back every data folder,"
+                + " run `hawser node vouch --accept-loss --put-back`. If only this node missed a recovery, run that with "
+                + loop.self() + " in place of `--put-back`";
         this.failureDetector = failureDetector;
         covered = Signers.of(loop.directory.genesis().topology());
     }
@@ -46,6 +54,21 @@ final class Pinner {
             next = null;
             loop.platform.directoryChanged();
         }
+    }
+
+    /** Call it at each tick, with how far the way to the pin is known. */
+    void watch(long reached) {
+        boolean waits = !loop.directory.hasReachedPin() && reached <= nearest
+                && !failureDetector.peers(_ -> true).isEmpty();
+        nearest = Math.max(nearest, reached);
+        nearedAt = waits ? nearedAt : loop.now();
+        boolean stuck = loop.now() - nearedAt > 2 * loop.timeouts.stragglers();
+        if (stuck && !alarmed) {
+            loop.alarm(unreached);
+        } else if (alarmed && !stuck) {
+            loop.mended(unreached);
+        }
+        alarmed = stuck;
     }
 
     boolean isStored(long index) {

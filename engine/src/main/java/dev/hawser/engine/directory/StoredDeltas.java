@@ -4,7 +4,9 @@ import dev.hawser.directory.Directory;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -26,12 +28,21 @@ final class StoredDeltas {
     /** By the delta's last index. */
     final NavigableMap<Long, Note> notes = new ConcurrentSkipListMap<>();
 
+    private long newestControl;
+    /** That of the newest control entry found. */
+    private volatile RecoveryRecord history = RecoveryRecord.NONE;
+
     StoredDeltas(Loop loop, NoteRepairs repairs) {
         this.loop = loop;
         this.repairs = repairs;
     }
 
     void add(Delta delta) {
+        if (delta.entries().stream().anyMatch(
+                entry -> entry.body() instanceof ControlEntry control
+                        && !control.history().equals(RecoveryRecord.NONE))) {
+            loop.store.expectRecoveries();
+        }
         WireWriter out = new WireWriter();
         delta.write(out);
         int note = loop.store.directoryRecordCount();
@@ -44,6 +55,16 @@ final class StoredDeltas {
         notes.merge(delta.entries().getLast().index(), new Note(note, delta.entries().getFirst().index()),
                 (old, found) -> found.first < old.first ? found : old);
         repairs.stored(note, delta);
+        for (Entry entry : delta.entries()) {
+            if (entry.body() instanceof ControlEntry control && entry.index() > newestControl) {
+                newestControl = entry.index();
+                history = control.history();
+            }
+        }
+    }
+
+    RecoveryRecord history() {
+        return history;
     }
 
     NavigableSet<Long> ends() {

@@ -8,6 +8,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class Flusher {
     private final WireWriter scratch = new WireWriter();
     private @Nullable EncodedMessage lastSent;
     private @Nullable Blocks blocks;
+    private IntFunction<Id128> histories = _ -> Id128.ZERO;
     private boolean unsent;
     private long syncedAt;
     private long statementsSealed;
@@ -67,7 +70,8 @@ public final class Flusher {
         signer = newer;
     }
 
-    public void flushWith(Blocks nodesBlocks) {
+    public void flushWith(Blocks nodesBlocks, IntFunction<Id128> historyOfShard) {
+        histories = historyOfShard;
         blocks = nodesBlocks;
     }
 
@@ -99,12 +103,20 @@ public final class Flusher {
         }
         // A replica says the same to each of its peers in turn.
         if (lastSent == null || !lastSent.holds(message)) {
-            lastSent = EncodedMessage.of(message, scratch);
+            lastSent = EncodedMessage.of(inItsHistory(message), scratch);
         }
         to.messages.add(lastSent);
         to.bytes += bytes;
         to.isPartner |= message instanceof Message.BlockAck;
         unsent = true;
+    }
+
+    private Message inItsHistory(Message message) {
+        if (!(message instanceof Message.ForShard bound) || message instanceof Message.AcrossHistories) {
+            return message;
+        }
+        Id128 history = histories.apply(bound.shard());
+        return history.equals(Id128.ZERO) ? message : new Message.InHistory(history, bound);
     }
 
     /** The peers that have shared blocks with this node since the last call, and so have paid for its flushes. */

@@ -3,10 +3,13 @@ package dev.hawser.engine.loop;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a node needs from the world besides its store. The server and the simulator each supply one. */
@@ -86,6 +89,21 @@ public interface Platform {
 
     /** Replaces the directory's base in the bundle, durably. It waits for the disk, and is never called on the loop. */
     void keepDirectoryBase(byte[] base) throws IOException;
+
+    /**
+     * Gives up the directory's copy and what the bundle knows of it past this position, and starts the node again. It waits for the
+     * disk, and is never called on the loop.
+     */
+    void giveUpDirectory(LogPosition kept) throws IOException;
+
+    /**
+     * Keeps the events of some entries, durably, where an operator can read them. It waits for the disk, and is never called on the
+     * loop.
+     *
+     * @return where they are, or null if the entries hold no event
+     */
+    @Nullable
+    String setAside(String name, Stream<Entry> entries) throws IOException;
 
     /** Whether clients' connections are still being moved to this node's new key, which takes a few seconds at most. */
     default boolean isMovingCallers() {

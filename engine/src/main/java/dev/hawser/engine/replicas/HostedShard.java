@@ -10,7 +10,6 @@ import dev.hawser.engine.loop.Waits;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -69,18 +68,19 @@ public final class HostedShard implements Observer {
     /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
     private volatile int ledBy;
     private boolean leading;
+    private boolean halted;
 
-    HostedShard(int id, ShardSet set, SavedReplica saved, long incarnationId,
+    HostedShard(int id, ShardSet set, Function<Observer, Replica> replicas,
             Function<HostedShard, Listener> listeners) {
         this.id = id;
         this.set = set;
         loop = set.loop;
-        replica = new Replica(id, set.host, this, saved, incarnationId);
+        replica = replicas.apply(this);
         audit = new LogAudit(this, set);
         listener = listeners.apply(this);
-        committed = saved.committed().index();
+        committed = replica.log().committed().index();
         firstCommit = committed;
-        startedWhole = !saved.hardState().lostData();
+        startedWhole = !replica.hardState().lostData();
     }
 
     /** The index through which the store's indexes are complete. */
@@ -99,6 +99,21 @@ public final class HostedShard implements Observer {
                 ? null
                 : new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + ReplicaDiagnosis.name(id), leader,
                         loop.directory.version());
+    }
+
+    /** Whether it hears nothing and runs no timer, so that its log stays as it is. */
+    public boolean isHalted() {
+        return halted;
+    }
+
+    /** Only for a replica that has just been {@linkplain ShardSet#restart started again}, and so counts in nothing. */
+    public void halt() {
+        halted = true;
+    }
+
+    public void resume() {
+        halted = false;
+        changed();
     }
 
     public boolean isDropped() {
@@ -201,6 +216,9 @@ public final class HostedShard implements Observer {
     }
 
     boolean tick() {
+        if (halted) {
+            return false;
+        }
         if (startedWhole && set.host.oldCopies.isLeftBehind(replica)) {
             loop.platform.log(
                     ReplicaDiagnosis.name(id) + ": this disk is from before its last move, so it is copied afresh");
@@ -243,6 +261,9 @@ public final class HostedShard implements Observer {
 
     /** In words for an operator; empty if the replica is recovered, led and answering. */
     public String trouble() {
+        if (halted) {
+            return "this node's copy of " + ReplicaDiagnosis.name(id) + " is halted for a recovery";
+        }
         String trouble = isJoining()
                 ? "this node is still copying " + ReplicaDiagnosis.name(id)
                 : ReplicaDiagnosis.of(replica, set.failureDetector);

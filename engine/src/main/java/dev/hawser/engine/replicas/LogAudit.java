@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Checks a replica's log when the node hears that a key of its shard is retired. The news may be late, and the key's
  * holder may have misled the replica meanwhile. So it answers nobody until keys in force have confirmed its log, which
  * takes one round trip. If a majority of them signs another entry in the place of a committed one, it starts again empty.
- * The same is asked of a replica that a leader cannot bring on, since a recovery may have given up its entries while it was away.
+ * The same is asked of a replica that a leader cannot bring on, since its history may have forked with no record: in a put-back, or in a recovery by an earlier release.
  * That is no news against it, so it goes on answering meanwhile.
  */
 final class LogAudit {
     private static final long PROVEN_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long TIED_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final String TIED = "members of a shard have committed different entries, and no majority confirms either,"
-            + " as when one that was away at an accepted loss returns beside an emptied disk. See \"Recover a shard\" in the manual";
+            + " as after a put-back. `hawser node vouch --accept-loss --put-back --from N` keeps node N's";
     /** A claimant that is no node. */
     private static final int LEADERS_COMMIT = 0;
 

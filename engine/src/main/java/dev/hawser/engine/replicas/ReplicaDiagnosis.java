@@ -1,7 +1,7 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Eligibility;
 import dev.hawser.consensus.Replica;
-import dev.hawser.consensus.Witnesses;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
@@ -24,12 +24,12 @@ public final class ReplicaDiagnosis {
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
             return recoveryStatus == RecoveryStatus.RECOVERED ? "" : "this node is still catching up on " + name;
         }
-        if (Witnesses.areListenedFor(replica)) {
+        if (Eligibility.isListening(replica)) {
             return name + " waits to hear whether this node's disk is an old copy";
         }
         Configuration configuration = replica.electors();
         String missing = Stream.concat(configuration.members().stream().map(Configuration.Member::node)
-                .filter(configuration::isVoter), Witnesses.of(replica).stream())
+                .filter(configuration::isVoter), Eligibility.witnesses(replica).stream())
                 .filter(node -> !failureDetector.reachable(node))
                 .map(node -> "node " + node)
                 .collect(Collectors.joining(", "));
@@ -44,6 +44,9 @@ public final class ReplicaDiagnosis {
         if (recoveryStatus == RecoveryStatus.EMPTY) {
             return name + " has no leader, and this node has lost its copy. If a majority has, the shard stays down "
                     + "until you accept the loss with `hawser node vouch N --accept-loss`";
+        }
+        if (Eligibility.isOutdated(replica)) {
+            return name + " has no leader, and cannot go on from this node's copy; `hawser status` says what it needs";
         }
         return name + " is electing a leader" + (missing.isEmpty() ? "" : " without " + missing);
     }

@@ -3,12 +3,13 @@ package dev.hawser.engine.replicas;
 import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Blocks;
 import dev.hawser.consensus.Elections;
+import dev.hawser.consensus.Eligibility;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
-import dev.hawser.directory.topology.Era;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
@@ -25,6 +26,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -32,12 +34,15 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.storage.Store;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -45,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
-    /** The start of 2020, from which a term for each second lasts 68 years. */
-    private static final long RECOVERY_EPOCH_SECONDS = 1_577_836_800;
 
     /** Far more than leaders' clocks differ by. */
     private static final long HISTORY_MILLIS = 600_000;
@@ -67,6 +70,8 @@ public final class ReplicaHost implements Host, Peers {
     private final CatchUp catchUp;
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
+    /** The incarnation ids under which the founders of histories count. */
+    private final Set<Long> founders = new HashSet<>();
     private final Linger linger;
     private final long startedAtMillis;
     private final TailBudget tails;
@@ -95,17 +100,23 @@ public final class ReplicaHost implements Host, Peers {
                 + " or raise `memory` here; if not, suspect that node"));
         blocks = new Blocks(this, id -> {
             HostedShard shard = hosted.get(id);
-            return shard == null ? null : shard.replica;
+            return shard == null || shard.isHalted() ? null : shard.replica;
         });
-        flusher.flushWith(blocks);
+        flusher.flushWith(blocks, id -> {
+            HostedShard shard = hosted.get(id);
+            return shard == null ? Id128.ZERO : shard.replica.history().id();
+        });
         succession = new Succession(loop, failureDetector);
         oldCopies = new OldCopies(loop, failureDetector);
     }
 
     public void remember(Vouch vouch) {
-        if (!vouch.acceptLoss()) {
-            vouches.put(vouch.node(), vouch);
-        }
+        vouches.put(vouch.node(), vouch);
+    }
+
+    /** For a history of which this node is a founder, so that it counts the others. */
+    public void remember(RecoveryRecord history) {
+        founders.add(history.incarnationId());
     }
 
     @Nullable
@@ -241,21 +252,19 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public long recoveryTerm() {
-        return Math.min(lastRecoveryTerm(),
-                loop.directory.eras().term() + loop.platform.wallMillis() / 1000 - RECOVERY_EPOCH_SECONDS);
-    }
-
-    @Override
-    public long lastRecoveryTerm() {
-        // An era begins in the first quarter of its terms, so at least a quarter is left for elections.
-        return loop.directory.eras().term() + (1L << (Era.TERM_BITS - 1));
+    public boolean peersMayLeap() {
+        return loop.directory.level() < Build.FOURTH_LEVEL;
     }
 
     @Override
     public boolean mayGoOnFrom(Replica replica) {
         // The directory's log is made again from the node's copy.
         return replica.shard() == Shards.DIRECTORY || replica.log().last().term() >= loop.directory.eras().term();
+    }
+
+    /** Whether a shard cannot go on from this replica's log without a recovery. */
+    public boolean isOutdated(Replica replica) {
+        return Eligibility.isOutdated(replica);
     }
 
     @Override
@@ -426,6 +435,9 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean vouched(int node, long incarnationId) {
+        if (founders.contains(incarnationId)) {
+            return true;
+        }
         Vouch vouch = vouches.get(node);
         return vouch != null && vouch.boot() == boot(node)
                 && (incarnationId == vouch.boot() || incarnationId == vouch.incarnationId());

@@ -2,6 +2,7 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.consensus.Replica;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.history.Histories;
@@ -154,11 +155,23 @@ public final class ShardSet implements ShardsView {
         reconcile(List.of(shard.id));
     }
 
-    /** For a replica that is to be given its log again. It keeps its term and vote, and gives up its seat. */
-    public HostedShard replaceLog(HostedShard shard) {
+    /** Starts a replica again with no log. */
+    public HostedShard replaceLog(HostedShard shard, HardState hardState) {
         drop(shard);
-        addEmpty(shard.id, shard.replica.hardState(), loop.platform.random().nextLong());
+        addEmpty(shard.id, hardState, loop.platform.random().nextLong());
         return Objects.requireNonNull(get(shard.id));
+    }
+
+    /** Starts a replica again on its log. As at a restart of the node, it gives up its seat and all work under way. */
+    public HostedShard restart(HostedShard shard, HardState hardState) {
+        hosted.remove(shard);
+        shard.drop();
+        loop.store.save(shard.id, hardState);
+        HostedShard next = new HostedShard(shard.id, this,
+                observer -> new Replica(shard.replica, observer, hardState, loop.platform.random().nextLong()),
+                listeners);
+        hosted.add(next);
+        return next;
     }
 
     private void addEmpty(int id, HardState hardState, long incarnationId) {
@@ -167,7 +180,8 @@ public final class ShardSet implements ShardsView {
     }
 
     private void add(int id, SavedReplica saved, long incarnationId) {
-        hosted.add(new HostedShard(id, this, saved, incarnationId, listeners));
+        hosted.add(new HostedShard(id, this, observer -> new Replica(id, host, observer, saved, incarnationId),
+                listeners));
     }
 
     @Override

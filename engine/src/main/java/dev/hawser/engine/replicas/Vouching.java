@@ -29,7 +29,11 @@ public final class Vouching {
         loop = shards.loop;
     }
 
-    public Reply apply(Vouch vouch, Set<Integer> spared) {
+    public Reply apply(Vouch vouch) {
+        if (vouch.acceptLoss()) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST,
+                    "this node accepts a loss only from the `hawser` command of its own release, or a later one");
+        }
         if (vouch.node() != loop.self() || vouch.boot() != boot || proofs.check(vouch) != null) {
             return Reply.Failure.of(ErrorCode.FORBIDDEN,
                     "the statement is not the current authority's, or not about this boot of this node");
@@ -41,9 +45,7 @@ public final class Vouching {
         showToAll();
         long changed = 0;
         for (HostedShard shard : shards.all()) {
-            // A shard that has a leader has lost nothing, and its empty replica must not be able to count.
-            boolean concerned = !spared.contains(shard.id) && !(vouch.acceptLoss() && shard.replica.isLed());
-            changed += concerned && shard.replica.vouch(vouch) ? 1 : 0;
+            changed += !shard.isHalted() && shard.replica.vouch(vouch) ? 1 : 0;
         }
         return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
     }

@@ -187,6 +187,7 @@ public final class TortureCommand extends VerdictCommand {
             new InProcess(rig.cluster.adminProfile()).run("", "shards", "move", "--count", "" + rig.shards());
             rig.recordChains(recorder);
             rig.putBackEveryDisk();
+            new InProcess(rig.cluster.adminProfile()).run("", "node", "vouch", "--accept-loss", "--put-back");
             try (Admin admin = Admin.connect(rig.cluster.adminProfile()); HawserClient client = rig.cluster.connect()) {
                 String wrong = Health.await(admin, Nemesis.RECOVERY_LIMIT);
                 if (wrong != null) {

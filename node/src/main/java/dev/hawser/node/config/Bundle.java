@@ -164,6 +164,11 @@ public record Bundle(Path folder) {
         return folder.resolve("restored");
     }
 
+    /** While this file exists, the next start gives up the directory's base, and the data folder's copy of the directory. */
+    public Path directoryGivenUp() {
+        return folder.resolve("directory-given-up");
+    }
+
     /** The directory's state at a recent entry. Without it a node applies the directory's whole log. */
     public Path directoryBase() {
         return folder.resolve("directory");

@@ -183,8 +183,9 @@ public final class KnownTrust {
             return "a retirement of the authority. Put back the whole bundle";
         }
         if (copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()) {
-            return "a move of the directory. If every data folder was put back, stop the node, delete the lines there that"
-                    + " begin with `directory-`, and start it";
+            return "a move of the directory. If that was lost with the disks, run `hawser node vouch --accept-loss "
+                    + self
+                    + "`";
         }
         return known.floors().entrySet().stream()
                 .filter(floor -> floor.getKey() != self && copy.hasNode(floor.getKey())

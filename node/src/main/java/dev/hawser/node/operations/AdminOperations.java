@@ -10,6 +10,7 @@ import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Exposure;
 import dev.hawser.admin.Listings;
 import dev.hawser.admin.NodeFitness;
+import dev.hawser.admin.NodeHistories;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
@@ -89,6 +90,7 @@ public final class AdminOperations {
         AdminOperations admin = new AdminOperations(node);
         RollCalls.register(node, operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
+        RecoveryOperations.register(node.engine(), operations);
         operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,
                 PROVISIONER);
@@ -190,7 +192,18 @@ public final class AdminOperations {
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
                 report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling(),
-                report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent());
+                report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent(),
+                histories(report));
+    }
+
+    private static NodeHistories histories(NodeReport report) {
+        return new NodeHistories(
+                report.replicas().stream().filter(replica -> !replica.history().equals(Id128.ZERO))
+                        .collect(Collectors.toMap(NodeReport.ReplicaReport::shard, NodeReport.ReplicaReport::history)),
+                report.replicas().stream().filter(NodeReport.ReplicaReport::outdated)
+                        .map(NodeReport.ReplicaReport::shard)
+                        .collect(Collectors.toSet()),
+                report.lossAccepted());
     }
 
     private Reply consent(Id128 order, int level) {
@@ -323,8 +336,7 @@ public final class AdminOperations {
     }
 
     private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {
-        return WireReader.whole(body, in -> engine.vouch(Vouch.read(in),
-                in.hasMore() ? Set.copyOf(in.list(directory.shardCount(), Shards::read)) : Set.of())).get();
+        return engine.vouch(WireReader.leading(body, Vouch::read)).get();
     }
 
     private static <T> Operations.Handler listing(Function<Credential, List<T>> items,

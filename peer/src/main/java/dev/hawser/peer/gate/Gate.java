@@ -20,6 +20,7 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -102,7 +103,9 @@ public final class Gate {
         }
         Shared shared = sharedWith(from.node());
         List<Verified> passed = new ArrayList<>(frame.messages().size());
-        for (Message message : frame.messages()) {
+        for (Message sent : frame.messages()) {
+            Message message = sent instanceof Message.InHistory named ? named.message() : sent;
+            Id128 history = sent instanceof Message.InHistory named ? named.history() : Id128.ZERO;
             long checkedBefore = proofs.signaturesChecked();
             Rejection rejection = check(from.node(), message, shared);
             boolean costSignature = proofs.signaturesChecked() != checkedBefore;
@@ -111,7 +114,7 @@ public final class Gate {
             } else if (message instanceof Message.Entries entries) {
                 passed.add(screen(from, entries, costSignature, shared));
             } else {
-                passed.add(new Verified(from, message, costSignature, shared));
+                passed.add(new Verified(from, message, history, costSignature, shared));
             }
         }
         return passed;
@@ -169,6 +172,11 @@ public final class Gate {
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
                     : proofs.check(vouched.vouch());
+            case Message.HistoryQuery _ -> null;
+            case Message.DirectoryHistory shown -> checkHistory(Shards.DIRECTORY, shown.history());
+            case Message.HistoryAnswer answer -> checkHistory(answer.shard(), answer.history());
+            // It has been opened by now, and holds no other.
+            case Message.InHistory _ -> Rejection.MALFORMED;
             // It counts only where its root is that of a block which this node has verified.
             case Message.BlockAck _ -> null;
             // Only a replica can tell whether these are of its term, and from its leader or a seat.
@@ -194,6 +202,13 @@ public final class Gate {
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };
+    }
+
+    private @Nullable Rejection checkHistory(int shard, RecoveryRecord history) {
+        if (history.equals(RecoveryRecord.NONE)) {
+            return null;
+        }
+        return history.shard() != shard ? Rejection.WRONG_SHARD : proofs.check(history);
     }
 
     private @Nullable Rejection checkForArchive(int from, Message.ForArchive message) {
@@ -262,7 +277,7 @@ public final class Gate {
                 skipped.set(entry);
             }
         }
-        return new Verified(from, entries, costSignature && !skipped.get(first), shared);
+        return new Verified(from, entries, null, costSignature && !skipped.get(first), shared);
     }
 
     private @Nullable Rejection checkEntry(Claim claim, Shared shared) {
@@ -298,7 +313,7 @@ public final class Gate {
             tree[0] = tree[0] == null ? new MerkleTree(block.hashes()) : tree[0];
             SealedBatch batch = new SealedBatch(List.of(block.entry(entry)), tree[0].seal(entry, entries.seal()));
             return new Verified(verified.from(),
-                    new Message.Append(batch.shard(), batch.first().term(), List.of(batch)),
+                    new Message.Append(batch.shard(), batch.first().term(), List.of(batch)), null,
                     verified.costSignature() && entry == entries.skipped().nextClearBit(0), verified::isFromMemberOf);
         };
     }

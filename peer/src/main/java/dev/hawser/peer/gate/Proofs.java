@@ -12,6 +12,7 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
@@ -58,6 +59,10 @@ public final class Proofs {
     /** A term outlives the keys and members that elected it, so their retirement is judged against the shard's log. */
     public @Nullable Rejection check(ElectionCertificate proof) {
         Ballot ballot = proof.ballot();
+        RecoveryRecord history = ballot.history();
+        if (proof.votes().isEmpty() && !history.equals(RecoveryRecord.NONE) && ballot.equals(history.firstBallot())) {
+            return check(history);
+        }
         List<Seal> signers = proof.votes().stream().map(Vote::seal).toList();
         Rejection shortfall = checkMajority(ballot.shard(), ballot.electorate().generation(), signers);
         if (shortfall == null) {
@@ -118,16 +123,22 @@ public final class Proofs {
     }
 
     public @Nullable Rejection check(Vouch vouch) {
-        VerifyingKey authority = membership.authority(vouch.authority());
-        if (vouch.authority() < membership.authorityFloor()) {
-            return Rejection.RETIRED_KEY;
-        }
+        return vouch.authority() < membership.authorityFloor()
+                ? Rejection.RETIRED_KEY
+                : checkAuthority(vouch.authority(), vouch.digest(membership.cluster()), vouch.signature());
+    }
+
+    /** A history outlives the authority that began it. */
+    public @Nullable Rejection check(RecoveryRecord history) {
+        return checkAuthority(history.authority(), history.digest(membership.cluster()), history.signature());
+    }
+
+    private @Nullable Rejection checkAuthority(int epoch, Hash statement, byte[] signature) {
+        VerifyingKey authority = membership.authority(epoch);
         if (authority == null) {
             return Rejection.UNKNOWN_AUTHORITY;
         }
-        return authority.signed(vouch.digest(membership.cluster()), vouch.signature())
-                ? null
-                : Rejection.BAD_SIGNATURE;
+        return authority.signed(statement, signature) ? null : Rejection.BAD_SIGNATURE;
     }
 
     /** Checks only who the signers are, not their signatures. */

@@ -37,13 +37,15 @@ public enum Rejection {
     /** A second entry for one term and index, or anything more from the key that signed it. */
     EQUIVOCATION,
     /** A kind of message from a later release. The rest of its frame is still read. */
-    UNKNOWN_MESSAGE;
+    UNKNOWN_MESSAGE,
+    /** The sender's replica, or its ballot, is in another history of the shard. */
+    OTHER_HISTORY;
 
-    /** Whether honest nodes cause it too, whenever messages cross an election, a move, an upgrade or a change of authority. */
+    /** Whether honest nodes cause it too, whenever messages cross an election, a move, a recovery, an upgrade or a change of authority. */
     public boolean isRoutine() {
         return switch (this) {
             case STALE_TERM, UNPROVEN_TERM, BROKEN_CHAIN, CONFLICT, MISROUTED, NOT_MEMBER, UNORDERED_ROSTER,
-                    UNKNOWN_AUTHORITY, UNKNOWN_MESSAGE ->
+                    UNKNOWN_AUTHORITY, UNKNOWN_MESSAGE, OTHER_HISTORY ->
                 true;
             default -> false;
         };

@@ -1,7 +1,9 @@
 package dev.hawser.peer.gate;
 
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Id128;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A message that has passed the {@link Gate}, which alone can make one. The consensus core accepts nothing else. */
 public final class Verified {
@@ -9,8 +11,10 @@ public final class Verified {
     private final Message message;
     private final boolean costSignature;
     private final IntPredicate shared;
+    private final @Nullable Id128 history;
 
-    Verified(Peer from, Message message, boolean costSignature, IntPredicate shared) {
+    Verified(Peer from, Message message, @Nullable Id128 history, boolean costSignature, IntPredicate shared) {
+        this.history = history;
         this.shared = shared;
         this.from = from;
         this.message = message;
@@ -28,6 +32,11 @@ public final class Verified {
 
     public Message message() {
         return message;
+    }
+
+    /** The history that the sender's replica is in. Null for a block's entries, which their hashes bind to one. */
+    public @Nullable Id128 history() {
+        return history;
     }
 
     /** Whether the gate checked a signature for it that no earlier message had paid for. */

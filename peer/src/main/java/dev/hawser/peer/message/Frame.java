@@ -17,7 +17,11 @@ import dev.hawser.peer.message.Message.CosignRequest;
 import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Credit;
 import dev.hawser.peer.message.Message.Deltas;
+import dev.hawser.peer.message.Message.DirectoryHistory;
 import dev.hawser.peer.message.Message.Entries;
+import dev.hawser.peer.message.Message.HistoryAnswer;
+import dev.hawser.peer.message.Message.HistoryQuery;
+import dev.hawser.peer.message.Message.InHistory;
 import dev.hawser.peer.message.Message.Kept;
 import dev.hawser.peer.message.Message.KeptRequest;
 import dev.hawser.peer.message.Message.LinkedBaseOffer;
@@ -56,6 +60,7 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.MalformedException;
@@ -72,6 +77,7 @@ public record Frame(Hash cluster, List<Message> messages) {
     public static final int MAX_BYTES = 16 << 20;
     public static final int MAX_MESSAGES = 1 << 14;
     private static final int FORMAT = 2;
+    private static final int IN_HISTORY = 64;
 
     public void write(WireWriter out) {
         begin(cluster, out).list(messages, Frame::write);
@@ -98,7 +104,7 @@ public record Frame(Hash cluster, List<Message> messages) {
         List<Message> messages = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             int outer = in.beginSized();
-            Message message = read(in, entries);
+            Message message = read(in.u8(), in, entries);
             if (message == null) {
                 unknown.run();
             } else {
@@ -165,6 +171,10 @@ public record Frame(Hash cluster, List<Message> messages) {
             case RollAnswer m -> m.id().write(out.u8(57)).bytes(m.answer());
             case CommitRequest m -> out.u8(58).number(m.id());
             case CommitAnswer m -> out.u8(59).number(m.id()).number(m.commit());
+            case InHistory m -> writeBody(m.message(), m.history().write(out.u8(IN_HISTORY)));
+            case HistoryQuery m -> m.history().write(start(65, m, out).number(m.id()));
+            case HistoryAnswer m -> m.history().writeOptional(start(66, m, out).number(m.id())).u8(m.hold().ordinal());
+            case DirectoryHistory m -> m.history().write(out.u8(67));
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -176,8 +186,8 @@ public record Frame(Hash cluster, List<Message> messages) {
         return Shards.write(message.shard(), out.u8(type));
     }
 
-    private static @Nullable Message read(WireReader in, FrameEntries entries) {
-        return switch (in.u8()) {
+    private static @Nullable Message read(int type, WireReader in, FrameEntries entries) {
+        return switch (type) {
             case 0 -> new Ack(Shards.read(in), in.number(), LogPosition.read(in), Incarnation.read(in), in.number() - 1,
                     in.bool(), in.number());
             case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readBatch));
@@ -224,7 +234,23 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 57 -> new RollAnswer(Id128.read(in), in.bytes());
             case 58 -> new CommitRequest(in.number());
             case 59 -> new CommitAnswer(in.number(), in.number());
+            case 67 -> new DirectoryHistory(RecoveryRecord.read(in));
+            case IN_HISTORY -> readInHistory(in, entries);
+            case 65 -> new HistoryQuery(Shards.read(in), in.number(), Id128.read(in));
+            case 66 -> new HistoryAnswer(Shards.read(in), in.number(), RecoveryRecord.readOptional(in),
+                    in.choice(List.of(HistoryAnswer.Hold.values())));
             default -> null;
+        };
+    }
+
+    private static @Nullable Message readInHistory(WireReader in, FrameEntries entries) {
+        Id128 history = Id128.read(in);
+        int type = in.u8();
+        WireReader.require(type != IN_HISTORY && !history.equals(Id128.ZERO), "a message has one named history");
+        return switch (read(type, in, entries)) {
+            case null -> null;
+            case Message.ForShard message -> new InHistory(history, message);
+            default -> throw new MalformedException("only a shard has histories");
         };
     }
 

@@ -19,6 +19,7 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.BitSet;
@@ -249,6 +250,37 @@ public sealed interface Message {
             return 128 + answer.length;
         }
     }
+
+    /** A replica that is in a history which a recovery began sends each of its messages inside this. */
+    record InHistory(Id128 history, ForShard message) implements Message {
+        @Override
+        public int entryWeight() {
+            return message.entryWeight();
+        }
+    }
+
+    /** All that replicas of different histories hear of each other. */
+    sealed interface AcrossHistories extends ForShard {
+    }
+
+    /** Asks which history the receiver is in, and names the sender's. */
+    record HistoryQuery(int shard, long id, Id128 history) implements AcrossHistories {}
+
+    /** Answers a {@link HistoryQuery}. */
+    record HistoryAnswer(int shard, long id, RecoveryRecord history, Hold hold) implements AcrossHistories {
+        /** How much the sender has of its history. Each implies those before it. */
+        public enum Hold {
+            /** It has lost data, and not caught up. */
+            NOTHING, LOG,
+            /** It has committed an entry that was made in this history. */
+            COMMITTED,
+            /** It is recovered. */
+            SERVING
+        }
+    }
+
+    /** The history that the sender's copy of the directory is in, shown to a peer whose copy it does not hold. */
+    record DirectoryHistory(RecoveryRecord history) implements Message {}
 
     /** The sender has been vouched for. */
     record Vouched(Vouch vouch) implements Message {}

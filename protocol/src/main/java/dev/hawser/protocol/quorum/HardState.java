@@ -2,6 +2,7 @@ package dev.hawser.protocol.quorum;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,14 @@ public record HardState(@Nullable ElectionCertificate proof, int votedFor, boole
     /** For a replica made with its shard, which has nothing to have lost. */
     public static final HardState FOUNDING = new HardState(null, 0, false, 0);
     public static final HardState LOST = new HardState(null, 0, true, 0);
+
+    /** For a replica that has just entered a history. What it promised in another binds nobody here. */
+    public static HardState entering(RecoveryRecord history, boolean lostData) {
+        return new HardState(
+                history.equals(RecoveryRecord.NONE) ? null : new ElectionCertificate(history.firstBallot(), List.of()),
+                0,
+                lostData, 0);
+    }
 
     public long term() {
         return proof == null ? 0 : proof.ballot().term();

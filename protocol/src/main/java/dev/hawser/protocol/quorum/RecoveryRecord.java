@@ -94,6 +94,13 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
         return null;
     }
 
+    /** The last index that this history can share with another. */
+    public long sharesThrough(RecoveryRecord other) {
+        return Stream.concat(forks.stream(), other.forks.stream())
+                .filter(fork -> !forks.contains(fork) || !other.forks.contains(fork))
+                .mapToLong(fork -> fork.from.index()).min().orElse(Long.MAX_VALUE);
+    }
+
     /** The ballot of the history's first term, which has no candidate. The record proves that term, in place of votes. */
     public Ballot firstBallot() {
         return new Ballot(shard, from().term() + 1, true, 0, 0, from(), new Electorate(0, 0), this);

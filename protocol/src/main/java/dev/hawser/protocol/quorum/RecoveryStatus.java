@@ -8,7 +8,7 @@ public enum RecoveryStatus {
     EMPTY,
     /** It has started, and cannot tell whether its disk is an old copy. */
     UNVERIFIED,
-    /** An operator has signed that this boot's disk was not restored. */
+    /** An operator has signed that this boot's disk was not restored, or has made it a founder of a new history. */
     VOUCHED,
     /** It holds a committed entry that seats its incarnation id, and so all that it could have forgotten. */
     RECOVERED;

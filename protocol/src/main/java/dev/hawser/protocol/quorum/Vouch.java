@@ -11,7 +11,7 @@ import dev.hawser.wire.WireWriter;
  * An operator's signed word about one boot of one node.
  *
  * @param incarnationId new with each statement, for the node's replicas that no longer speak under the boot's own
- * @param acceptLoss false: the disk was not restored. True: go on without what this disk has lost.
+ * @param acceptLoss false: the disk was not restored. Only earlier releases say true, where a {@link RecoveryRecord} is now used.
  */
 public record Vouch(int node, long boot, long incarnationId, boolean acceptLoss, int authority, byte[] signature) {
     public static Vouch sign(Hash cluster, int authority, SigningKey key, int node, long boot, long incarnationId,

@@ -263,7 +263,7 @@ public final class Nemesis implements Watcher {
         for (Boot boot : network.running()) {
             budget.review(boot.machine);
             if (boot.machine.isIntact() && (!active || !dice.oneIn(4))) {
-                operator.vouch(boot, false);
+                operator.vouch(boot);
             }
         }
     }

@@ -170,11 +170,11 @@ public final class Operator {
         }
     }
 
-    public Vouch vouch(Boot boot, boolean acceptLoss) {
-        world.trace(() -> "operator: " + (acceptLoss ? "accept the loss at " : "vouch for ") + boot);
+    public Vouch vouch(Boot boot) {
+        world.trace(() -> "operator: vouch for " + boot);
         int authority = boot.engine().directory().topology().authorities().size() - 1;
         Vouch vouch = Vouch.sign(world.cluster(), authority, world.keys.authority(authority), boot.node(),
-                boot.engine().boot(), dice.nextLong(), acceptLoss);
+                boot.engine().boot(), dice.nextLong(), false);
         boot.engine().vouch(vouch);
         return vouch;
     }

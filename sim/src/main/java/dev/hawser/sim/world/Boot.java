@@ -17,6 +17,9 @@ import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.impl.LogStore;
@@ -29,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One process: the production engine and store, on simulated threads, links and clock. */
@@ -89,6 +93,10 @@ public final class Boot implements Platform {
                 LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
         store = opened;
         world.tell(watcher -> watcher.opened(this, opened));
+        if (machine.directoryGivenUp) {
+            machine.directoryGivenUp = false;
+            opened.dropDirectoryRecords();
+        }
         Directory directory = DirectoryStart.of(world.keys.genesis(), Build.CURRENT, machine.pin, machine.directoryBase,
                 opened, why -> {
                     log(why);
@@ -340,6 +348,22 @@ public final class Boot implements Platform {
     @Override
     public void keepDirectoryBase(byte[] base) {
         machine.directoryBase = base;
+    }
+
+    @Override
+    public void giveUpDirectory(LogPosition kept) {
+        world.scheduler.after(0, () -> {
+            if (equals(machine.boot())) {
+                machine.giveUpDirectory(kept, true);
+            }
+        });
+    }
+
+    @Override
+    public @Nullable String setAside(String name, Stream<Entry> entries) {
+        return machine.setAside.addAll(entries.filter(entry -> entry.body() instanceof EventBatch).toList())
+                ? name
+                : null;
     }
 
     @Override

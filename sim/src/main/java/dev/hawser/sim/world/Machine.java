@@ -3,13 +3,16 @@ package dev.hawser.sim.world;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +27,8 @@ public final class Machine {
 
     public final int node;
     public final SimulatedDisk disk;
+    /** The entries with events that a recovery has made it give up. */
+    public final List<Entry> setAside = new ArrayList<>();
     /** Machines that do not get what this one sends. */
     final Set<Machine> unheardBy = new HashSet<>();
     /** The key floors in the bundle, which an old disk does not take back. */
@@ -38,6 +43,7 @@ public final class Machine {
     long extraSyncNanos;
     /** What each of its links to a peer carries, or 0 for no limit. */
     long bytesPerSecond;
+    boolean directoryGivenUp;
 
     private final World world;
     private final String name;
@@ -136,6 +142,15 @@ public final class Machine {
         firstBoot = true;
         pin = null;
         directoryBase = null;
+    }
+
+    /** Restarts the node with this pin, and perhaps with no copy of the directory. */
+    public void giveUpDirectory(LogPosition kept, boolean withCopy) {
+        kill();
+        pin = kept;
+        directoryBase = withCopy ? null : directoryBase;
+        directoryGivenUp = withCopy;
+        start();
     }
 
     public void deleteDirectoryBase() {

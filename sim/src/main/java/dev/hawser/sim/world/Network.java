@@ -199,6 +199,9 @@ public final class Network {
 
     /** Returns what the filters leave of a message. */
     private @Nullable Message watchAndFilter(Boot from, int to, Message message) {
+        if (message instanceof Message.InHistory named) {
+            return watchAndFilter(from, to, named.message()) == null ? null : message;
+        }
         Map<Integer, Message> parts = blocks.expand(from.node(), message);
         world.tell(watcher -> watcher.sent(from, to, message));
         parts.values().forEach(part -> world.tell(watcher -> watcher.sent(from, to, part)));

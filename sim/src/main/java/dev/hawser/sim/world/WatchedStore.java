@@ -255,6 +255,16 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public void dropDirectoryRecords() {
+        store.dropDirectoryRecords();
+    }
+
+    @Override
+    public void expectRecoveries() {
+        store.expectRecoveries();
+    }
+
+    @Override
     public void paceWith(Pacer pacer) {
         store.paceWith(pacer);
     }

@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +18,7 @@ import dev.hawser.restore.ForkException;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
@@ -55,7 +57,7 @@ class AbandonedArchiveTest {
             List.of(s.a, s.b).forEach(Machine::wipe);
             s.nodes.forEach(Machine::start);
             s.run(5 * SECOND);
-            List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot(), true));
+            s.acceptLoss(0);
             s.leader(s.nodes);
             // Until the new leader's volume is there, the archive is that of a cluster that was lost before the recovery.
             KnownBug.shows("what was given up",
@@ -89,7 +91,7 @@ class AbandonedArchiveTest {
             members.forEach(Machine::wipe);
             members.forEach(Machine::start);
             s.run(5 * SECOND);
-            members.forEach(node -> s.operator.vouch(node.boot(), true));
+            assertNull(new Salvager(s.world, s.operator).recover(0));
             s.never(20 * SECOND, "it goes on", () -> s.anyLeads(members.toArray(Machine[]::new)));
             s.endsDown();
         });

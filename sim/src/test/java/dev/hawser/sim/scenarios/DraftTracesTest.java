@@ -17,6 +17,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Header;
@@ -226,7 +227,7 @@ class DraftTracesTest {
             s.nodes.forEach(node -> assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE));
             assertTrue(s.report(s.a).replicas().getLast().trouble().contains("--accept-loss"));
 
-            s.nodes.forEach(node -> s.operator.vouch(node.boot(), false));
+            s.nodes.forEach(node -> s.operator.vouch(node.boot()));
             s.never(10 * SECOND, "an empty disk is vouched for", () -> s.anyLeads(s.a, s.b, s.c, s.d, s.e));
             s.endsDown();
         });
@@ -241,7 +242,8 @@ class DraftTracesTest {
             emptied.forEach(Machine::wipe);
             emptied.forEach(Machine::start);
             s.never(5 * SECOND, "a leader before the loss is accepted", () -> s.anyLeads(s.a, s.b, s.c, s.d, s.e));
-            emptied.forEach(node -> s.operator.vouch(node.boot(), true));
+            s.acceptLoss(Shards.DIRECTORY);
+            s.acceptLoss(0);
             assertEquals(x.version(), s.read(s.a, x.token()).head());
         });
     }

@@ -276,7 +276,7 @@ class LivenessFaultsTest {
         Stage.play(s -> {
             s.nodes.forEach(Machine::cutPower);
             Stage.Dam vouches = s.dam((_, _, message) -> message instanceof Message.Vouched);
-            s.allBut(s.e).forEach(node -> s.operator.vouch(node.start(), false));
+            s.allBut(s.e).forEach(node -> s.operator.vouch(node.start()));
             s.never(3 * SECOND, "a vouch counts unseen", () -> s.anyLeads(s.a, s.b, s.c, s.d));
             vouches.remove();
             s.commit();
@@ -293,7 +293,7 @@ class LivenessFaultsTest {
             String advice = assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message();
             assertTrue(advice.contains("node " + s.e.node) && advice.contains("hawser node vouch"), advice);
 
-            List.of(s.a, s.b, s.c).forEach(node -> s.operator.vouch(node.boot(), false));
+            List.of(s.a, s.b, s.c).forEach(node -> s.operator.vouch(node.boot()));
             assertEquals(x.version() + 1, s.commit().version());
         });
     }
@@ -301,7 +301,7 @@ class LivenessFaultsTest {
     @Test
     void aReplicaThatLostItsSeatCanBeVouchedForWithoutARestartButNotByAnOldStatement() {
         Stage.play(s -> {
-            Vouch old = s.operator.vouch(s.c.boot(), false);
+            Vouch old = s.operator.vouch(s.c.boot());
             s.run(10 * MILLI);
             s.c.boot().pause(true);
             Machine twin = s.world.addTwin(s.c);
@@ -323,7 +323,7 @@ class LivenessFaultsTest {
             CompletableFuture<Reply> replayed = s.c.boot().engine().vouch(old);
             assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);
             assertRefused(replayed.join(), ErrorCode.FORBIDDEN);
-            s.operator.vouch(s.c.boot(), false);
+            s.operator.vouch(s.c.boot());
             s.commit(s.a, s.b, s.c);
         });
     }

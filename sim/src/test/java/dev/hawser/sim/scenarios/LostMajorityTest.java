@@ -1,7 +1,14 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import dev.hawser.api.Reply;
-import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.checks.Check;
@@ -11,14 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static dev.hawser.protocol.Shards.DIRECTORY;
-import static dev.hawser.sim.world.Scheduler.SECOND;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 /** The manual's recoveries, after a majority's disks are emptied or put back. Each play ends with an order and an append. */
 class LostMajorityTest {
@@ -36,11 +35,11 @@ class LostMajorityTest {
         s.run(SECOND);
     }
 
-    private static void loseAndAccept(Stage s, List<Machine> lost) {
+    private static void loseAndAccept(Stage s, int shard, List<Machine> lost) {
         lost.forEach(Machine::wipe);
         s.nodes.forEach(Machine::start);
         s.run(5 * SECOND);
-        lost.forEach(node -> s.operator.vouch(node.boot(), true));
+        s.acceptLoss(shard);
     }
 
     /** The last member has missed the order, or has lost its disk as well. */
@@ -54,7 +53,7 @@ class LostMajorityTest {
             s.c.kill();
             revokeTheKey(s);
             s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
-            loseAndAccept(s, allAreLost ? List.of(s.c, s.d, s.e) : List.of(s.d, s.e));
+            loseAndAccept(s, DIRECTORY, allAreLost ? List.of(s.c, s.d, s.e) : List.of(s.d, s.e));
             s.recover();
             s.nodes.forEach(node -> assertNull(node.boot().engine().directory().authenticate(s.key)));
 
@@ -119,7 +118,7 @@ class LostMajorityTest {
             // The lost terms are used again.
             s.endChecks();
             Check.installAll(s.world);
-            loseAndAccept(s, List.of(s.b, s.d));
+            loseAndAccept(s, 0, List.of(s.b, s.d));
             assertEquals(kept.version(), s.read(s.d, kept.token()).head());
         });
     }
@@ -148,7 +147,7 @@ class LostMajorityTest {
             assertNull(s.replica(s.b));
             assertEquals(end, s.report(s.b).formerReplicas().getFirst().last());
 
-            s.operator.order(new Change.Recall(0, 1, Stage.ids(s.b, s.c)));
+            s.acceptLoss(0);
             s.until("the former members have let go", () -> s.replica(s.d) != null && s.replica(s.d).answers()
                     && s.replica(s.a) == null && s.replica(s.b) == null);
             s.run(3 * SECOND);
@@ -158,9 +157,8 @@ class LostMajorityTest {
     }
 
     /** The lost disks are a majority, and the fifth member stays away. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aVouchedMajorityGoesOnFromTheBestCopyThatRuns(boolean isVouchedFor) {
+    @Test
+    void aRecoveryGoesOnFromTheBestCopyThatRuns() {
         Stage.play(s -> {
             Reply.Appended kept = s.commit();
             s.settle();
@@ -169,14 +167,13 @@ class LostMajorityTest {
             lost.forEach(Machine::wipe);
             s.allBut(s.e).forEach(Machine::start);
             s.run(5 * SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), true));
-            s.run(SECOND);
-            (isVouchedFor ? s.allBut(s.e) : lost).forEach(node -> s.operator.vouch(node.boot(), false));
+            s.acceptLoss(DIRECTORY);
+            s.acceptLoss(0);
             assertEquals(kept.version(), s.read(s.a, null).head());
         });
     }
 
-    /** Both vouches are meant for another shard of those nodes. D has missed an append, and E is away. */
+    /** The vouch is meant for another shard of those nodes. D has missed an append, and E is away. */
     @Test
     void emptiedDisksThatAreVouchedForProveNoReadFresh() {
         Stage.play(s -> {
@@ -194,27 +191,10 @@ class LostMajorityTest {
             lost.forEach(Machine::wipe);
             lost.forEach(Machine::start);
             s.run(5 * SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), true));
-            s.run(SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), false));
+
+            lost.forEach(node -> s.operator.vouch(node.boot()));
             s.run(SECOND / 10);
             assertInstanceOf(Reply.Failure.class, s.ask(s.d, s.newRead(null)));
-        });
-    }
-
-    @Test
-    void aLossIsNotAcceptedInAShardThatHasALeader() {
-        Stage.play(s -> {
-            s.dam((_, to, message) -> to == s.b.node
-                    && (message instanceof Message.Append || message instanceof Message.Entries
-                            || message instanceof Message.Copy));
-            s.b.kill();
-            s.b.wipe();
-            s.b.start();
-            s.until("B has a leader", () -> s.replica(s.b) != null && s.replica(s.b).isLed());
-            s.operator.vouch(s.b.boot(), true);
-            s.run(SECOND);
-            assertEquals(RecoveryStatus.EMPTY, s.replica(s.b).incarnation().recoveryStatus());
         });
     }
 

@@ -1,5 +1,10 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -16,11 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static dev.hawser.protocol.Shards.DIRECTORY;
-import static dev.hawser.sim.world.Scheduler.SECOND;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 /** Old copies of disks, most of them from a time when shard 0 had one member, A. */
 class OldCopiesTest {
@@ -59,7 +59,7 @@ class OldCopiesTest {
             s.a.kill();
             s.a.start();
             s.never(6 * SECOND, "A leads without C's word", () -> s.anyLeads(s.a));
-            s.operator.vouch(s.a.boot(), false);
+            s.operator.vouch(s.a.boot());
             s.commit(s.a);
 
             s.a.kill();

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** The member that makes the directory's log again then has the only log that can win. */
 class RefillTest {
     @Test
-    void aVouchOutlastsTheRefillOfADirectoryThatWasMovingToADeadNode() {
+    void aDirectoryThatWasMovingToADeadNodeIsRecovered() {
         Stage.play(Shape.plain(5, 3, 1), s -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
@@ -24,9 +24,7 @@ class RefillTest {
             lost.forEach(Machine::wipe);
             lost.forEach(Machine::start);
             s.run(5 * SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), true));
-            s.run(SECOND);
-            lost.forEach(node -> s.operator.vouch(node.boot(), false));
+            s.acceptLoss(DIRECTORY);
             s.within(20 * SECOND, "the directory takes orders",
                     () -> lost.stream().anyMatch(node -> node.boot().engine().replica(DIRECTORY).takesProposals()));
             s.operator.revokeCredential(s.key);

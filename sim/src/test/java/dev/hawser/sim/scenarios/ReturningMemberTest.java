@@ -2,20 +2,20 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.HandOver;
 import dev.hawser.directory.Build;
-import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member is away while its shard goes on from a copy that is behind its own. */
 class ReturningMemberTest {
-    private static final String UNDONE = "what was acknowledged is given up, or the other history goes on";
     private static final String CASES = """
             0, 1, true
             0, 30, true
@@ -97,7 +96,7 @@ class ReturningMemberTest {
             acks.remove();
             lost.forEach(Machine::wipe);
             s.allBut(s.e).forEach(Machine::start);
-            acceptLoss(s, lost, List.of(s.a, s.b, s.c, s.d));
+            acceptLoss(s, lost);
             IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
             int more = beforeItReturns.applyAsInt(s);
@@ -125,7 +124,7 @@ class ReturningMemberTest {
             s.endChecks();
             List.of(s.d, s.e).forEach(node -> node.boot().pause(true));
             lost.forEach(Machine::wipe);
-            acceptLoss(s, lost, lost);
+            acceptLoss(s, lost);
             // So the entries that were given up are of an earlier term than those in their places.
             Machine leader = s.leader(lost);
             Machine heir = leader.equals(s.b) ? s.c : s.b;
@@ -178,7 +177,7 @@ class ReturningMemberTest {
             s.endChecks();
             members.forEach(Machine::kill);
             lost.forEach(Machine::wipe);
-            acceptLoss(s, lost, lost);
+            acceptLoss(s, lost);
             IntStream.range(0, 3).forEach(_ -> s.commit(lost.toArray(Machine[]::new)));
             s.run(2 * SECOND);
             LogPosition acknowledged = s.last(s.b);
@@ -186,29 +185,18 @@ class ReturningMemberTest {
             s.a.wipe();
             (soundRestart ? lost : List.of(s.a)).forEach(Machine::kill);
             members.forEach(Machine::start);
-            s.never(60 * SECOND, UNDONE,
-                    () -> !s.replica(s.b).log().holds(acknowledged)
-                            || away.stream().anyMatch(node -> s.replica(node).takesProposals()
-                                    && s.replica(node).log().committed().term() == s.replica(node).term()));
-            KnownBug.shows("the shard serves", () -> s.until("the shard serves",
-                    () -> s.replica(s.a).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED));
-            assertTrue(members.stream().flatMap(node -> node.boot().alarms().stream())
-                    .anyMatch(alarm -> alarm.contains("an accepted loss")));
-
-            away.forEach(Machine::kill);
-            s.a.wipe();
-            acceptLoss(s, lost, lost);
-            assertEquals(4, s.commit(lost.toArray(Machine[]::new)).version());
-            away.forEach(Machine::start);
+            s.never(60 * SECOND, "what was acknowledged is given up", () -> !s.replica(s.b).log().holds(acknowledged)
+                    && Archiving.trimmed(s.b) < acknowledged.index());
+            assertEquals(4, s.commit().version());
             away.forEach(node -> assertCatchesUp(s, node, s.b));
             assertEquals(4, s.read(away.getFirst(), null).head());
             s.endsDown();
         });
     }
 
-    /** The emptied ones know only the founding members, of whom none is vouched for. */
+    /** The emptied ones know only the founding members. */
     @Test
-    void vouchedNewcomersVoteForALeap() {
+    void aJointMoveIsRecoveredWithEmptiedNewcomers() {
         Stage.play(Shape.plain(9, 3, 1), s -> {
             List<Machine> lost = List.of(s.d, s.e);
             Machine away = s.nodes.get(5);
@@ -219,7 +207,7 @@ class ReturningMemberTest {
             s.endChecks();
             away.kill();
             lost.forEach(Machine::wipe);
-            acceptLoss(s, lost, lost);
+            acceptLoss(s, lost);
             assertEquals(2, s.commit(s.a, s.b, s.c, s.d, s.e).version());
             s.endsDown();
         });
@@ -236,18 +224,14 @@ class ReturningMemberTest {
             s.moveAndWait(s.b, s.c, s.d);
             loseTerms(s, members, 4);
             s.commit();
-            long lostTerm = s.last(s.d).term();
 
             s.endChecks();
             members.forEach(Machine::kill);
             List.of(s.b, s.c).forEach(Machine::wipe);
             s.allBut(s.d).forEach(Machine::start);
             s.run(10 * SECOND);
-            s.operator.order(new Change.Recall(0, 1, Stage.ids(s.a)));
-            s.until("A has the shard again", () -> s.replica(s.a) != null);
-            s.operator.vouch(s.a.boot(), false);
-            Reply.Appended next = s.commit(s.a);
-            assertTrue(s.last(s.a).term() > lostTerm, "its term is past those that were lost");
+            s.acceptLoss(0);
+            Reply.Appended next = s.commit();
             assertEquals(2, next.version());
 
             s.d.start();
@@ -283,13 +267,12 @@ class ReturningMemberTest {
         });
     }
 
-    /** Starts the emptied nodes, and gives the two vouches that {@code status} advises. */
-    private static void acceptLoss(Stage s, List<Machine> emptied, List<Machine> running) {
+    private static void acceptLoss(Stage s, List<Machine> emptied) {
         emptied.forEach(Machine::start);
         s.run(5 * SECOND);
-        emptied.forEach(node -> s.operator.vouch(node.boot(), true));
-        s.run(SECOND);
-        running.forEach(node -> s.operator.vouch(node.boot(), false));
+        List<Boot> inReach = s.network.running().stream().filter(boot -> !boot.isPaused()
+                && emptied.getFirst().boot().engine().failureDetector().reachable(boot.node())).toList();
+        assertNotNull(new Salvager(s.world, s.operator).recover(0, inReach, List.of(), _ -> {}, _ -> true));
     }
 
     private static void loseTerms(Stage s, List<Machine> members, int terms) {

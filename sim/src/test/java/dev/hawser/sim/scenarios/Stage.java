@@ -6,6 +6,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -19,12 +20,15 @@ import dev.hawser.engine.NodeReport;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.Simulation;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.hostile.Forger;
 import dev.hawser.sim.hostile.Injector;
 import dev.hawser.sim.world.Boot;
@@ -185,6 +189,16 @@ final class Stage {
 
     void recover() {
         new Recovery(world, operator, () -> {}).run();
+    }
+
+    /** As {@code node vouch --accept-loss} does. */
+    RecoveryRecord acceptLoss(int shard) {
+        if (shard == Shards.DIRECTORY && world.history.keptAtLoss(shard) < 0) {
+            world.history.acceptLoss(shard, world.history.log(shard).size());
+        }
+        RecoveryRecord record = new Salvager(world, operator).recover(shard);
+        assertNotNull(record, "the recovery is refused");
+        return record;
     }
 
     /** For a script whose right outcome is a shard that stays down. */

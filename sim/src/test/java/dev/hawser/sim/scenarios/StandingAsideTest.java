@@ -224,7 +224,7 @@ class StandingAsideTest {
                 restart(List.of(s.c));
                 s.run(SECOND);
             }
-            s.operator.vouch(s.c.boot(), false);
+            s.operator.vouch(s.c.boot());
             s.never(10 * SECOND, "C and the old D and E elect a leader", () -> s.anyLeads(s.c, s.d, s.e));
             assertRefused(s.ask(s.d, s.newRead(null)), ErrorCode.UNAVAILABLE, ErrorCode.BEHIND);
             s.world.scrap(s.d);
@@ -281,7 +281,7 @@ class StandingAsideTest {
             copies.remove();
             s.run(SECOND);
             assertFalse(s.anyLeads(s.c, s.d, s.e));
-            left.forEach(each -> s.operator.vouch(each.boot(), false));
+            left.forEach(each -> s.operator.vouch(each.boot()));
             assertEquals(x.version() + 1, s.commit(s.c, s.d, s.e).version());
         });
     }

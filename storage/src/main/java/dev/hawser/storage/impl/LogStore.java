@@ -190,6 +190,16 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public void dropDirectoryRecords() {
+        catalog.dropDirectoryRecordsFrom(0);
+    }
+
+    @Override
+    public void expectRecoveries() {
+        log.needNewestFormat();
+    }
+
+    @Override
     public long flush() {
         return log.flush();
     }

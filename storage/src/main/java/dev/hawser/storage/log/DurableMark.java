@@ -57,9 +57,9 @@ final class DurableMark {
         }
     }
 
-    /** From any thread, before a record of the newest format is queued. */
-    void needNewestFormat() {
-        format = FileHeader.NEWEST_FORMAT;
+    /** Before a record of that format is queued. One thread calls it, and another writes. */
+    synchronized void needFormat(int needed) {
+        format = Math.max(format, needed);
     }
 
     /** Before each write to the log. */

@@ -22,7 +22,9 @@ record FileHeader(FolderIdentity identity, long fileBytes, long end, int records
     /** What this release writes at first. Each format only adds kinds of record, so older files are read as they are. */
     static final int FORMAT = 2;
     /** With bases and fences. Only the anchor says so. */
-    static final int NEWEST_FORMAT = 3;
+    static final int WITH_BASES = 3;
+    /** With a recovery in a hard state or a control entry. Likewise. */
+    static final int NEWEST_FORMAT = 4;
     static final int BYTES = 128;
     private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
     private static final int CHECK_AT = BYTES - Integer.BYTES;

@@ -44,10 +44,15 @@ public final class Log {
         files.patches().remove(start, Long.MAX_VALUE);
     }
 
+    /** Call it before adding a record that holds a recovery. */
+    public void needNewestFormat() {
+        files.durableMark.needFormat(FileHeader.NEWEST_FORMAT);
+    }
+
     /** Adds a record made with {@link LogRecord#begin}, and returns its address. */
     public long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
         if (kind == LogRecord.Kind.BASE || (kind == LogRecord.Kind.PROMISE && number > 0)) {
-            files.durableMark.needNewestFormat();
+            files.durableMark.needFormat(FileHeader.WITH_BASES);
         }
         long address = queue.append(record, 0, kind, shard, incarnation, number).address;
         if (kind == LogRecord.Kind.BASE || kind == LogRecord.Kind.DROP) {

@@ -233,9 +233,6 @@ public final class Rig implements Closeable {
     public void putBackEveryDisk() throws IOException, InterruptedException {
         for (int node : members) {
             putBackDisk(node);
-            Path trust = new Bundle(bundleOf(node)).keys().resolve("trust");
-            Files.write(trust,
-                    Files.readAllLines(trust).stream().filter(line -> !line.startsWith("directory-")).toList());
         }
         cluster.start(members(), _ -> {});
     }

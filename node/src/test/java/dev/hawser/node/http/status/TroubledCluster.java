@@ -2,6 +2,7 @@ package dev.hawser.node.http.status;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.NodeHistories;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeTraffic;
 import dev.hawser.admin.NodeVersion;
@@ -83,6 +84,7 @@ final class TroubledCluster {
                 new NodeVersion("dev", 1, 1), false, null, 0, null, false, List.of(),
                 new NodeTraffic(30_000, new NodeTraffic.Work(12_000, 5000, node == 77 ? 250_000 : 25_000),
                         new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
-                        node == 77 ? 45 : 0));
+                        node == 77 ? 45 : 0),
+                NodeHistories.NONE);
     }
 }

@@ -1,0 +1,78 @@
+package dev.hawser.node;
+
+import dev.hawser.api.StoredEvent;
+import dev.hawser.node.http.EventJson;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the events that a recovery gave up to a file in the data folder, a line each, as {@code hawser read} prints them. */
+final class SetAside {
+    private static final String FOLDER = "set-aside";
+    /** The node's own log must not run out of room for this. */
+    private static final long SPARE_BYTES = 1L << 30;
+    /** So much is written whatever the room, and between two looks at it. */
+    private static final int STEP_CHARS = 16 << 20;
+
+    private SetAside() {}
+
+    /** Returns the file, or null if there is no event. */
+    static @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
+        Iterator<String> lines = entries.flatMap(SetAside::events).map(EventJson::line).iterator();
+        if (!lines.hasNext()) {
+            return null;
+        }
+        Path folder = Files.createDirectories(data.resolve(FOLDER),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path part = folder.resolve(name + ".part");
+        try {
+            fill(part, lines);
+            sync(part);
+            Path file = Files.move(part, folder.resolve(name + ".jsonl"), StandardCopyOption.ATOMIC_MOVE);
+            sync(folder);
+            sync(data);
+            return file.toString();
+        } finally {
+            Files.deleteIfExists(part);
+        }
+    }
+
+    private static void fill(Path file, Iterator<String> lines) throws IOException {
+        try (Writer out = Files.newBufferedWriter(file)) {
+            for (long written = 0; lines.hasNext();) {
+                String line = lines.next();
+                out.append(line).append('\n');
+                written += line.length();
+                if (written > STEP_CHARS) {
+                    written = 0;
+                    if (Files.getFileStore(file).getUsableSpace() < SPARE_BYTES) {
+                        throw new IOException("there is too little room in " + file.getParent());
+                    }
+                }
+            }
+        }
+    }
+
+    private static Stream<StoredEvent> events(Entry entry) {
+        return entry.body() instanceof EventBatch batch
+                ? LongStream.rangeClosed(batch.firstVersion(), batch.lastVersion())
+                        .mapToObj(version -> batch.stored(version, entry.index()))
+                : Stream.empty();
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

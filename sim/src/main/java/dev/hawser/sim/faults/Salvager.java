@@ -1,0 +1,108 @@
+package dev.hawser.sim.faults;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.recovery.LogCopy;
+import dev.hawser.engine.recovery.RecoveryPlan;
+import dev.hawser.engine.recovery.RecoverySteps;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Scheduler;
+import dev.hawser.sim.world.World;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Recovers a shard as {@code node vouch --accept-loss} does, among the nodes that run. Time passes in each call. */
+public final class Salvager {
+    private static final long PATIENCE = 20 * Scheduler.SECOND;
+
+    private final World world;
+    private final Operator operator;
+
+    public Salvager(World world, Operator operator) {
+        this.world = world;
+        this.operator = operator;
+    }
+
+    /** Returns null if the command would have refused, or a node failed it. */
+    public @Nullable RecoveryRecord recover(int shard) {
+        return recover(shard, inReach(), List.of(), _ -> {}, _ -> true);
+    }
+
+    public List<Boot> inReach() {
+        return world.network.running().stream().filter(boot -> !boot.isPaused()).toList();
+    }
+
+    /**
+     * The same among some nodes.
+     *
+     * @param archived the shard's records that the archive has
+     * @param signed is told of the record before any node is
+     * @param handed the nodes that get the record before the command dies
+     */
+    public @Nullable RecoveryRecord recover(int shard, List<Boot> nodes, List<RecoveryRecord> archived,
+            Consumer<RecoveryRecord> signed, Predicate<Boot> handed) {
+        long command = world.dice.nextLong();
+        RecoveryPlan plan = plan(shard, nodes, recoveries -> recoveries.copies(Set.of(shard)));
+        if (plan == null) {
+            return null;
+        }
+        if (!plan.canElect()) {
+            Change.Recall reseating = plan.reseating();
+            operator.order(reseating);
+            world.scheduler.runUntil(() -> nodes.stream()
+                    .allMatch(boot -> boot.engine().directory().settledGeneration(shard) > reseating.replaces()),
+                    PATIENCE);
+        }
+        plan = plan(shard, nodes, recoveries -> recoveries.halt(command, Set.of(shard)));
+        if (plan == null || !plan.canElect()) {
+            ask(nodes, recoveries -> recoveries.found(command, List.of()));
+            return null;
+        }
+        int authority = topology(nodes).authorities().size() - 1;
+        RecoveryRecord record = plan.record(Id128.random(world.dice), true, archived).signed(world.cluster(), authority,
+                world.keys.authority(authority));
+        world.trace(() -> "operator: recover shard " + shard + " from " + record.from() + " on " + record.founders());
+        signed.accept(record);
+        ask(nodes.stream().filter(handed).toList(), recoveries -> recoveries.found(command, List.of(record)));
+        return record;
+    }
+
+    private @Nullable RecoveryPlan plan(int shard, List<Boot> nodes, Function<RecoverySteps, List<LogCopy>> step) {
+        Map<Integer, List<LogCopy>> answers = ask(nodes, step);
+        Map<Integer, LogCopy> copies = new TreeMap<>();
+        answers.forEach((node, given) -> given.forEach(copy -> copies.put(node, copy)));
+        try {
+            return answers.size() < nodes.size()
+                    ? null
+                    : RecoveryPlan.of(topology(nodes), world.history.directory().eras().term(), shard, copies,
+                            List.of());
+        } catch (RecoveryPlan.RefusedException refusal) {
+            world.trace(() -> "operator: shard " + shard + " is not recovered, since " + refusal.getMessage());
+            return null;
+        }
+    }
+
+    private static Topology topology(List<Boot> nodes) {
+        return nodes.stream().map(boot -> boot.engine().directory()).max(Comparator.comparingLong(Directory::version))
+                .orElseThrow().topology();
+    }
+
+    private <T> Map<Integer, T> ask(List<Boot> nodes, Function<RecoverySteps, T> step) {
+        Map<Integer, T> answers = new TreeMap<>();
+        for (Boot boot : nodes) {
+            var _ = boot.engine().recover(step).thenAccept(answer -> answers.put(boot.node(), answer));
+        }
+        world.scheduler.runUntil(() -> answers.size() == nodes.size(), PATIENCE);
+        return answers;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.consensus.HandOver;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules of {@code journal/named-recoveries.md}, each by itself. The shard is on A, B and C, and the directory elsewhere. */
+class NamedHistoriesTest {
+    private static void play(Consumer<Stage> script) {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            s.endChecks();
+            s.endsDown();
+            script.accept(s);
+        });
+    }
+
+    /** C misses ten events and some terms, the others lose their disks, and one more event follows the recovery. */
+    private static Runnable recoverFromC(Stage s) {
+        s.c.kill();
+        for (int term = 0; term < 4; term++) {
+            Machine leader = s.leader(List.of(s.a, s.b));
+            s.run(SECOND);
+            HandOver.of(s.replica(leader)).start((leader.equals(s.a) ? s.b : s.a).node, false);
+            s.run(SECOND);
+        }
+        IntStream.range(0, 10).forEach(_ -> s.commit());
+        s.run(2 * SECOND);
+        Runnable findDiskOfA = s.a.copyWithBundle();
+        List.of(s.a, s.b).forEach(Machine::wipe);
+        startAll(s);
+        s.acceptLoss(0);
+        assertEquals(2, s.commit().version());
+        s.run(2 * SECOND);
+        return findDiskOfA;
+    }
+
+    private static void startAll(Stage s) {
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+    }
+
+    private static RecoveryRecord handOnlyTo(Stage s, Machine... handed) {
+        Salvager salvager = new Salvager(s.world, s.operator);
+        return salvager.recover(0, salvager.inReach(), List.of(), _ -> {},
+                boot -> Stage.ids(handed).contains(boot.node()));
+    }
+
+    @Test
+    void aDiskThatTurnsUpSetsItsEventsAsideAndDisturbsNobody() {
+        play(s -> {
+            recoverFromC(s).run();
+            s.leader(List.of(s.b, s.c));
+            Stage.Dam copy = s.dam((_, to, message) -> to == s.a.node && message.entryWeight() > 0);
+            long term = s.replica(s.b).term();
+            startAll(s);
+            assertEquals(term, s.replica(s.b).term());
+            assertEquals(10, s.a.setAside.size());
+            assertEquals(RecoveryStatus.EMPTY, s.replica(s.a).incarnation().recoveryStatus(), "it was a founder");
+            copy.remove();
+            assertEquals(2, s.read(s.a, null).head());
+        });
+    }
+
+    @Test
+    void aVouchTakesTheNextTerm() {
+        play(s -> {
+            long term = s.replica(s.a).term();
+            List.of(s.a, s.b, s.c).forEach(Machine::kill);
+            List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.start()));
+            s.commit();
+            assertTrue(s.replica(s.a).term() < term + 10);
+        });
+    }
+
+    @Test
+    void aMinorityInReachIsNotRecovered() {
+        play(s -> {
+            List.of(s.a, s.b).forEach(node -> node.boot().pause(true));
+            assertNull(new Salvager(s.world, s.operator).recover(0));
+        });
+    }
+
+    @Test
+    void foundersThatLackTheChosenLogElectNobody() {
+        play(s -> {
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            startAll(s);
+            handOnlyTo(s, s.a, s.b);
+            s.never(70 * SECOND, "an empty log leads", () -> s.anyLeads(s.a, s.b));
+            s.acceptLoss(0);
+            assertEquals(2, s.commit().version());
+        });
+    }
+
+    @Test
+    void aRecordThatNeverTookEffectOverrulesNobody() {
+        play(s -> {
+            handOnlyTo(s, s.c);
+            List.of(s.a, s.b, s.c).forEach(Machine::kill);
+            List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.start()));
+            s.commit();
+            LogPosition acknowledged = s.last(s.b);
+            s.a.wipe();
+            s.nodes.forEach(Machine::start);
+            s.never(20 * SECOND, "B gives up its log", () -> !s.replica(s.b).log().holds(acknowledged));
+            s.acceptLoss(0);
+            assertEquals(3, s.commit().version());
+        });
+    }
+
+    /** Nobody ran the command after the put-back, so the disk that turns up names the live history as replaced. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMajorityThatWasPutBackToBeforeARecoveryKeepsItsHistory(boolean restarts) {
+        play(s -> {
+            List<Runnable> putBacks = Stream.of(s.a, s.b, s.c).map(Machine::copyWithBundle).toList();
+            recoverFromC(s);
+            Runnable findDisk = s.c.copyWithBundle();
+            putBacks.forEach(Runnable::run);
+            startAll(s);
+            IntStream.range(0, 3).forEach(_ -> s.commit());
+            s.run(2 * SECOND);
+            LogPosition acknowledged = s.last(s.b);
+            findDisk.run();
+            List.of(s.a, s.b).stream().filter(_ -> restarts).forEach(Machine::kill);
+            s.nodes.forEach(Machine::start);
+            s.never(20 * SECOND, "B gives up its log", () -> !s.replica(s.b).log().holds(acknowledged));
+            if (restarts) {
+                assertNull(new Salvager(s.world, s.operator).recover(0), "the command asks which to keep");
+                List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot()));
+            }
+            assertEquals(4, s.read(s.c, null).head());
+        });
+    }
+
+    @Test
+    void aShardThatServesLosesNothingToARecovery() {
+        play(s -> {
+            List<Call> calls = new ArrayList<>();
+            Salvager salvager = new Salvager(s.world, s.operator);
+            salvager.recover(0, salvager.inReach(), List.of(), _ -> {
+                s.run(10 * SECOND);
+                List.of(s.a, s.b, s.c).forEach(node -> calls.add(s.send(node, s.newAppend())));
+                s.run(5 * SECOND);
+            }, _ -> true);
+            calls.forEach(call -> assertInstanceOf(Reply.Failure.class, call.reply()));
+            assertEquals(2, s.commit().version());
+        });
+    }
+
+    @Test
+    void aCommandThatAnotherHasOvertakenChangesNothing() {
+        play(s -> {
+            Salvager salvager = new Salvager(s.world, s.operator);
+            salvager.recover(0, salvager.inReach(), List.of(), _ -> {
+                s.acceptLoss(0);
+                s.commit();
+                handOnlyTo(s);
+            }, _ -> true);
+            s.run(65 * SECOND);
+            assertEquals(3, s.commit().version());
+        });
+    }
+
+    @Test
+    void aNodeWithOrdersThatWereGivenUpFollowsTheDirectoryAgain() {
+        Stage.play(s -> {
+            s.endChecks();
+            s.endsDown();
+            s.d.kill();
+            s.operator.createTenant("given-up", 1, _ -> {});
+            s.until("E has the order", () -> s.e.boot().engine().directory().tenant("given-up") != null);
+            s.run(SECOND);
+            s.e.kill();
+            List.of(s.a, s.b, s.c).forEach(Machine::wipe);
+            s.allBut(s.e).forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(DIRECTORY);
+            s.acceptLoss(0);
+            s.run(3 * SECOND);
+            s.e.start();
+            s.until("E has the others' copy",
+                    () -> s.e.boot().engine().directory().position()
+                            .equals(s.d.boot().engine().directory().position()));
+            assertNull(s.e.boot().engine().directory().tenant("given-up"));
+            assertEquals(1, s.read(s.e, null).head());
+        });
+    }
+}
