@@ -7,7 +7,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +25,26 @@ public record Clocks(Map<Integer, Long> aheadMillis) {
 
     /** Leaves out a node that does not answer, as none of an earlier release does. */
     public static CompletableFuture<Clocks> ask(AdminClient calls, Collection<Integer> nodes) {
+        return calls.callEach(nodes, CALL, comparedFromNow()).thenApply(answers -> new Clocks(answers.given()));
+    }
+
+    /** Asks the directory's members, and waits for no more once a majority has no objection to issuing. */
+    public static CompletableFuture<Clocks> askDirectory(AdminClient calls) {
+        DirectoryQuorum quorum = calls.quorum();
+        return Answers.<Long>until(quorum.members(),
+                node -> ask(calls, List.of(node))
+                        .thenApply(one -> Objects.requireNonNull(one.aheadMillis.get(node), "no answer")),
+                given -> quorum.isAmong(given.keySet().stream()
+                        .filter(node -> Math.abs(new Clocks(given).ahead(node)) <= MOST_FOR_ISSUING_MILLIS).toList()),
+                Duration.ZERO).thenApply(answers -> new Clocks(answers.given()));
+    }
+
+    private static Function<byte[], Long> comparedFromNow() {
         long asked = System.currentTimeMillis();
-        return calls.callEach(nodes, CALL, bytes -> {
+        return bytes -> {
             long theirs = WireReader.leading(bytes, WireReader::number);
             return theirs - Math.clamp(theirs, asked, Math.max(asked, System.currentTimeMillis()));
-        }).thenApply(answers -> new Clocks(answers.given()));
+        };
     }
 
     /** Why this machine should date no certificate, or null if it may. */

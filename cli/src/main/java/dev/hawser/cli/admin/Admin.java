@@ -209,7 +209,7 @@ public final class Admin implements AutoCloseable {
     /** Call this before dating a node's certificate, an authority's or a revocation list. It needs no quorum. */
     void requireClustersTime() {
         if (!clockIsChecked) {
-            String objection = await(Clocks.ask(calls, asCommand(calls::quorum).members())).objectionToIssuing();
+            String objection = await(asCommand(() -> Clocks.askDirectory(calls))).objectionToIssuing();
             if (objection != null) {
                 throw CliException.failed(objection);
             }
