@@ -199,6 +199,7 @@ public final class Sockets {
             }
         };
         new KeyWear().watch(channel);
+        LossWatch.watch(channel);
         channel.pipeline().addLast(handler, untilOpen);
         handler.handshakeFuture().addListener(done -> {
             try {

@@ -15,6 +15,7 @@ import dev.hawser.node.runtime.PayerRules;
 import dev.hawser.pools.Payer;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.KeyWear;
+import dev.hawser.transport.LossWatch;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -123,6 +124,7 @@ public final class HttpServer implements AutoCloseable {
     private SslHandler secure(Channel channel) {
         Session session = new Session(new KeyWear(), node.keys(), node.isKeyRetired());
         session.wear.watch(channel);
+        LossWatch.watch(channel);
         sessions.put(channel, session);
         channel.closeFuture().addListener(_ -> sessions.remove(channel));
         return (own != null ? own.tls() : tls(session.shown)).newHandler(channel.alloc());

@@ -1,0 +1,59 @@
+package dev.hawser.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A real socket, with made-up figures for its path. Reno stands in for BBR, since every kernel has it. */
+@Timeout(60)
+class LossWatchTest {
+    private static final int BYTES = 200_000;
+    private static final int WRITES = 6;
+
+    @ParameterizedTest
+    @CsvSource({"70000, 70000, 1, 40, reno, true", "500, 400, 9, 40, reno, false", "70000, 70000, 0, 40, reno, false",
+            "70000, 70000, 9, 10, reno, false", "70000, 100, 2, 40, reno, false", "70000, 100, 9, 40, reno, true",
+            "70000, 70000, 1, 40, missing, false"})
+    void onlyALongPathThatLossHoldsBackIsChangedAndNoByteIsLost(long trip, long quickestTrip, long losses,
+            long inFlight,
+            String wanted, boolean changes) throws Exception {
+        AtomicLong looks = new AtomicLong();
+        EventLoopGroup loops = Sockets.loops("test", 1);
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Channel channel = Sockets.bootstrap(loops.next(), 10_000)
+                    .handler(new LossWatch(wanted,
+                            socket -> new LossWatch.Path(trip, quickestTrip, Math.min(losses, looks.incrementAndGet()),
+                                    inFlight, 40)))
+                    .connect(server.getLocalSocketAddress()).sync().channel();
+            String usual = algorithm(channel);
+            LossWatch.Path real = LossWatch.Path.of(channel);
+            assertTrue(real.window() > 0 && real.inFlight() == 0 && real.quickestTrip() > 0
+                    && real.quickestTrip() <= real.roundTrip(), real::toString);
+            for (int i = 0; i < WRITES; i++) {
+                channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[BYTES]));
+            }
+            try (Socket accepted = server.accept()) {
+                assertEquals(WRITES * BYTES, accepted.getInputStream().readNBytes(WRITES * BYTES).length);
+                assertEquals(changes ? wanted : usual, algorithm(channel));
+            }
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    private static String algorithm(Channel channel) {
+        return StandardCharsets.US_ASCII.decode(channel.config().getOption(LossWatch.TCP_CONGESTION)).toString().trim();
+    }
+}
