@@ -2,6 +2,7 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Slice;
+import dev.hawser.engine.flow.SliceWindow;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -26,6 +27,7 @@ import java.util.function.Predicate;
  */
 public final class CatchUp {
     private static final int SHARDS_PER_SLICE = 16;
+    /** The slices that may be in flight beyond those that the way holds. */
     private static final int BUSY_WINDOW = 3;
     /** With no callers to delay, a longer queue keeps the receiver's threads fed. */
     private static final int QUIET_WINDOW = 8;
@@ -67,6 +69,7 @@ public final class CatchUp {
         /** A credit covers all earlier slices too, so a lost one costs nothing. */
         long creditedId;
         long activeAt;
+        SliceWindow way = new SliceWindow();
         int sliceBytes = Credits.LEAST_SLICE_BYTES;
         int reading;
         boolean awaitsBudget;
@@ -123,6 +126,10 @@ public final class CatchUp {
     private void enqueue(Backlog backlog, long after, long since) {
         Lane lane = lanes.computeIfAbsent(new Route(backlog.urgency(), backlog.node()),
                 route -> new Lane(route, loop.platform.random().nextLong()));
+        if (lane.inFlight() == 0 && loop.now() - lane.activeAt > loop.timeouts.request()) {
+            // The way may have grown longer since the last copy.
+            lane.way = new SliceWindow();
+        }
         Waiting added = new Waiting(backlog, lane, after, since, queued++);
         lane.queue.add(added);
         waiting.put(backlog, added);
@@ -186,7 +193,7 @@ public final class CatchUp {
     /** After a long silence one more slice may go, in case all the others were lost. */
     private boolean hasCredit(Lane lane) {
         long silence = lane.urgency == Urgency.BLOCKING ? loop.timeouts.retry() : loop.timeouts.request();
-        return lane.inFlight() < (loop.budget.isUnlimited() ? QUIET_WINDOW : BUSY_WINDOW)
+        return lane.inFlight() - lane.way.slices(loop.now()) < (loop.budget.isUnlimited() ? QUIET_WINDOW : BUSY_WINDOW)
                 || (lane.reading == 0 && loop.now() - lane.activeAt > silence);
     }
 
@@ -194,6 +201,7 @@ public final class CatchUp {
         for (Lane lane : lanes.values()) {
             if (lane.node == from && id > lane.creditedId && id <= lane.lastId) {
                 lane.creditedId = id;
+                lane.way.credited(id, loop.now());
                 lane.activeAt = loop.now();
                 lane.sliceBytes = Math.clamp(sliceBytes, Credits.LEAST_SLICE_BYTES, Credits.MOST_SLICE_BYTES);
             }
@@ -316,6 +324,7 @@ public final class CatchUp {
 
     private void end(Lane lane, int gainPercent) {
         long id = ++lane.lastId;
+        lane.way.sent(id, loop.now());
         lane.activeAt = loop.now();
         flusher.send(lane.node, new Message.SliceEnd(id, lane.urgency, gainPercent));
     }

@@ -17,7 +17,7 @@ public final class Credits {
     static final int MOST_SLICE_BYTES = 1 << 20;
     /** What no clock here sees of a byte that is copied, at either end: TLS, the kernel and the log's writer. */
     private static final int UNSEEN_NANOS_PER_BYTE = 4;
-    /** More than an honest sender's windows. */
+    /** More than an honest sender's largest window. */
     private static final int MOST_HELD = 32;
 
     private static final class Sender {

@@ -238,6 +238,27 @@ class BudgetTest {
     }
 
     @Test
+    void aCopyBesideCallersIsNotLimitedByItsRoundTrip() {
+        play(16 << 20, (s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(1, 0.9, 0)));
+            s.run(4 * SECOND);
+            Runnable mend = s.network.filter((from, to, message) -> {
+                if (message instanceof Message.Credit) {
+                    from.later(200 * MILLI, () -> s.deliver(from.machine, s.world.machine(to), message));
+                }
+                return !(message instanceof Message.Credit);
+            });
+            long end = s.last(s.a).index();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.until("the copy is under way", () -> hasCopied(s, f, end / 4));
+            s.within(1800 * MILLI, "F has most of the history", () -> hasCopied(s, f, end * 3 / 4));
+            mend.run();
+            s.untilMoved(s.a, s.b, s.c, s.d, f);
+        });
+    }
+
+    @Test
     void aMemberThatIsShortOfItsCopyGoesBeforeAMove() {
         play((s, traffic) -> {
             Machine f = s.nodes.get(5);
