@@ -4,6 +4,7 @@ import dev.hawser.api.LeaseClock;
 import dev.hawser.client.trust.Rounds;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ final class SharedRounds {
     final LeaseClock clock;
     /** Told whenever a witness has answered. */
     final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+    /** Counts the answers and reviews, after any of which a verdict may differ. */
+    final AtomicLong inputs = new AtomicLong();
     private final Rounds<ProvenRoutes> rounds;
     private volatile View view = new View(null, false);
 

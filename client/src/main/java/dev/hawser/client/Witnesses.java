@@ -7,6 +7,7 @@ import dev.hawser.client.trust.Rounds.Question;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Identity;
+import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,9 +20,16 @@ final class Witnesses {
     private static final long WHEN_STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long WHEN_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_INQUIRIES = 8;
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A lease that needs nothing more for a while, so that most calls take no lock. */
     private record Grant(SharedRounds.View view, int revision, long rank, long until) {}
+
+    /**
+     * When a replica set was last looked into. Another look would find the same until a witness answers or some time passes.
+     * Looking again for each of thousands of waiting calls would leave no time to read those answers while they are good.
+     */
+    private record Look(SharedRounds.View view, int revision, long inputs, long until) {}
 
     private final IoThread ioThread;
     private final Shared shared;
@@ -30,6 +38,8 @@ final class Witnesses {
     /** Among thousands of shards a thread seldom meets one twice in a round, but it meets each replica set often. */
     private final LongObjectHashMap<Grant> forAlike = new LongObjectHashMap<>();
     private final LongObjectHashMap<Grant> forOne = new LongObjectHashMap<>();
+    private final IntObjectHashMap<Look> renewed = new IntObjectHashMap<>();
+    private final LongObjectHashMap<Look> pending = new LongObjectHashMap<>();
     private final Set<NodeChannel> inquiries = new HashSet<>();
     private long inquiredAt;
 
@@ -42,11 +52,25 @@ final class Witnesses {
     }
 
     void renew(int shard) {
-        tell(machine -> machine.renew(shard, routingTable::keyFloor));
+        int alike = firstAlike(rounds.view(), shard);
+        if (!isFresh(renewed.get(alike))) {
+            renewed.put(alike, look());
+            tell(machine -> machine.renew(shard, routingTable::keyFloor));
+        }
+    }
+
+    private Look look() {
+        return new Look(rounds.view(), routingTable.revision(), rounds.inputs.get(), rounds.clock.nanos() + LOOK_NANOS);
+    }
+
+    private boolean isFresh(@Nullable Look look) {
+        return look != null && look.inputs == rounds.inputs.get() && look.view.equals(rounds.view())
+                && look.revision == routingTable.revision() && rounds.clock.nanos() - look.until < 0;
     }
 
     void tick() {
         tell(Rounds::review);
+        rounds.inputs.incrementAndGet();
     }
 
     /** The map probes linearly and does not stir its keys. Multiplying by an odd number does, and keeps them distinct. */
@@ -56,16 +80,27 @@ final class Witnesses {
 
     /** Also renews the lease, when that is due. */
     Rounds.Verdict judge(int shard, Identity node) {
-        SharedRounds.View view = rounds.view();
-        if (isInForce(forAlike.get(alikeKey(view, shard, node)), view, node)
-                || isInForce(forOne.get(grantKey(shard, node.node())), view, node)) {
+        if (isGranted(shard, node)) {
             return Rounds.Verdict.HELD;
         }
         renew(shard);
+        long key = alikeKey(rounds.view(), shard, node);
+        if (isFresh(pending.get(key))) {
+            return Rounds.Verdict.PENDING;
+        }
+        Look look = look();
         return rounds.read(machine -> {
             Rounds.Lull lull = machine.lull(shard, node, routingTable::keyFloor);
             if (lull == null) {
-                return machine.judge(shard, node, routingTable::keyFloor);
+                Rounds.Verdict verdict = machine.judge(shard, node, routingTable::keyFloor);
+                if (verdict == Rounds.Verdict.PENDING && !machine.isSaidToHaveMoved(shard)) {
+                    pending.put(key, look);
+                }
+                return verdict;
+            }
+            // Calls that have waited for this lease must not be overtaken.
+            if (!pending.isEmpty()) {
+                pending.clear();
             }
             Grant grant = new Grant(rounds.view(), routingTable.revision(), node.rank(), lull.until());
             if (lull.forAlike()) {
@@ -77,9 +112,19 @@ final class Witnesses {
         });
     }
 
+    private boolean isGranted(int shard, Identity node) {
+        SharedRounds.View view = rounds.view();
+        return isInForce(forAlike.get(alikeKey(view, shard, node)), view, node)
+                || isInForce(forOne.get(grantKey(shard, node.node())), view, node);
+    }
+
     private static long alikeKey(SharedRounds.View view, int shard, Identity node) {
+        return grantKey(firstAlike(view, shard), node.node());
+    }
+
+    private static int firstAlike(SharedRounds.View view, int shard) {
         ProvenRoutes routes = view.routes();
-        return grantKey(routes == null ? shard : routes.firstAlike(shard), node.node());
+        return routes == null ? shard : routes.firstAlike(shard);
     }
 
     private boolean isInForce(@Nullable Grant grant, SharedRounds.View view, Identity node) {
@@ -89,7 +134,8 @@ final class Witnesses {
 
     /** Whether the lease holds already. */
     boolean holds(int shard, Identity node) {
-        return rounds.read(machine -> machine.judge(shard, node, routingTable::keyFloor)) == Rounds.Verdict.HELD;
+        return isGranted(shard, node)
+                || rounds.read(machine -> machine.judge(shard, node, routingTable::keyFloor)) == Rounds.Verdict.HELD;
     }
 
     /** A node may have newer routes than this client. */
@@ -158,6 +204,7 @@ final class Witnesses {
                 machine.failed(question, by != null, (Reply.Failure) reply);
             }
         });
+        rounds.inputs.incrementAndGet();
         rounds.watchers.forEach(Runnable::run);
     }
 }

@@ -3,9 +3,18 @@ package dev.hawser.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.LeaseClock;
+import dev.hawser.client.trust.Rounds;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.transport.Identity;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +32,43 @@ class WitnessesTest {
     void noTwoLeasesShareAKey() {
         List<Integer> nodes = List.of(1, 2, 3, 255, 256, 257, 600, 4096, 4097, 65_536, 65_537, Integer.MAX_VALUE);
         assertEquals(4097L * nodes.size(), keys(nodes).distinct().count());
+    }
+
+    /** The test's thread stands in for the client's, so no witness is ever heard. Every look reads the application's routes. */
+    @Test
+    void callsThatWaitForOneLeaseShareOneLookAtIt() throws IOException {
+        AtomicLong nanos = new AtomicLong();
+        AtomicLong looks = new AtomicLong();
+        Io io = (Io) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[]{Io.class},
+                (self, method, arguments) -> switch (method.getName()) {
+                    case "nanos" -> nanos.get();
+                    case "wallMillis" -> nanos.get() / 1_000_000;
+                    case "random" -> new SplittableRandom(1);
+                    default -> new CompletableFuture<>();
+                });
+        try (MockCluster cluster = new MockCluster(3)) {
+            Profile profile = cluster.profile(1);
+            Shared shared = new Shared(profile.cluster(), profile.seeds(), profile.retirements(),
+                    ClientOptions.defaults().withRoutes(() -> {
+                        looks.incrementAndGet();
+                        return cluster.routes();
+                    }), new Locations((key, tenant) -> null));
+            SharedRounds rounds = new SharedRounds(profile.seeds(), new LeaseClock(io::nanos, io::wallMillis));
+            rounds.tell(machine -> machine.learn(ProvenRoutes.founding(Hash.parse(profile.cluster()),
+                    cluster.authority.genesis.encode(), profile.retirements())));
+            IoThread thread = new IoThread(shared, rounds, io);
+            Witnesses witnesses = new Witnesses(thread, shared, rounds,
+                    new RoutingTable(shared, io, new Router(thread, shared, rounds)));
+            Identity node = new Identity(profile.cluster(), Identity.Role.NODE, 1, 1);
+            for (int call = 0; call < 1000; call++) {
+                assertEquals(Rounds.Verdict.PENDING, witnesses.judge(0, node));
+            }
+            long before = looks.get();
+            assertTrue(before < 10, before + " looks");
+            nanos.addAndGet(20_000_000);
+            witnesses.judge(0, node);
+            assertEquals(before + 1, looks.get());
+        }
     }
 
     /** Netty's map is at most half full, takes the low bits of {@link Long#hashCode}, and probes linearly. */

@@ -345,6 +345,14 @@ public final class Rounds<R extends SignedRoutes<R>> {
         return judge(rounds, shard, node, keyFloor);
     }
 
+    /** If not, the shard's verdicts are as good as those of any shard with the same members. */
+    public boolean isSaidToHaveMoved(int shard) {
+        return map().seating(shard).generations().stream().flatMap(List::stream)
+                .flatMap(node -> rounds.stream().map(round -> witness(round, node)))
+                .anyMatch(witness -> witness != null && witness.vote != null
+                        && witness.vote.generationFloors().containsKey(Shards.ordinal(shard)));
+    }
+
     /** Null unless the verdict is {@code HELD}. */
     public @Nullable Lull lull(int shard, Identity node, IntToLongFunction keyFloor) {
         boolean forAlike = true;
