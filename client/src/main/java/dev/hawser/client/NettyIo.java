@@ -19,6 +19,7 @@ final class NettyIo implements Io {
     private final EventLoopGroup group;
     private final EventLoop loop;
     private final Supplier<SslContext> tls;
+    private final Renewals renewals = new Renewals(this);
 
     NettyIo(Supplier<SslContext> tls) {
         NettyVersion.require(NettyIo.class.getClassLoader());
@@ -61,7 +62,7 @@ final class NettyIo implements Io {
     public CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
         try {
-            return new RenewingConnection(tls,
+            return new RenewingConnection(tls, renewals,
                     (shown, each) -> NodeConnection.open(loop, shown, address, node, keyFloor,
                             NodeChannel.GIVE_UP_MILLIS, each),
                     listener).open();
@@ -74,7 +75,7 @@ final class NettyIo implements Io {
     public CompletableFuture<Connection> dialThrough(String address, int member, int node,
             Function<Identity, String> pass, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
-        return new RenewingConnection(tls,
+        return new RenewingConnection(tls, renewals,
                 (shown, each) -> NodeConnection.openThrough(loop, shown, address, member, node, pass, keyFloor,
                         NodeChannel.GIVE_UP_MILLIS, each),
                 listener).open();

@@ -21,8 +21,11 @@ final class RenewingConnection implements Io.Connection {
     private static final int REDIAL_SECONDS = 1;
     /** Longer than any request waits. Pings go by the newest socket, so nothing else would notice an old one's death. */
     private static final int DRAIN_SECONDS = 120;
+    /** A node's rotation waits for its old connections. What they owe can be asked again, except for orders. */
+    private static final int OLD_KEY_SECONDS = 1;
 
     private final Supplier<SslContext> tls;
+    private final Renewals renewals;
     private final BiFunction<SslContext, NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler;
     private final NodeConnection.Listener listener;
     private final List<Socket> draining = new ArrayList<>();
@@ -35,6 +38,7 @@ final class RenewingConnection implements Io.Connection {
         @SuppressWarnings("NullAway.Init") // Set when it opens, which is before anything is read.
         NodeConnection open;
         int unanswered;
+        boolean gaveOrders;
 
         @Override
         public void replied(long id, Reply reply) {
@@ -48,7 +52,10 @@ final class RenewingConnection implements Io.Connection {
         @Override
         public void askedToRenew() {
             if (equals(current) && !renewing) {
-                renew();
+                renewing = true;
+                // The ping has the node wait for this connection's turn.
+                open.ping();
+                renewals.add(RenewingConnection.this::renew);
             }
         }
 
@@ -73,10 +80,11 @@ final class RenewingConnection implements Io.Connection {
         }
     }
 
-    RenewingConnection(Supplier<SslContext> tls,
+    RenewingConnection(Supplier<SslContext> tls, Renewals renewals,
             BiFunction<SslContext, NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler,
             NodeConnection.Listener listener) {
         this.tls = tls;
+        this.renewals = renewals;
         this.dialler = dialler;
         this.listener = listener;
         current = new Socket();
@@ -103,6 +111,7 @@ final class RenewingConnection implements Io.Connection {
     @Override
     public void send(long id, Request request, String shown) {
         current.unanswered++;
+        current.gaveOrders |= request instanceof Request.Call call && !call.isQuery();
         current.open.send(id, request, shown);
         if (!renewing && current.isWorn()) {
             renew();
@@ -110,6 +119,9 @@ final class RenewingConnection implements Io.Connection {
     }
 
     private void renew() {
+        if (ended) {
+            return;
+        }
         renewing = true;
         Socket next = new Socket();
         dialler.apply(next.shown, next).whenCompleteAsync((socket, failure) -> {
@@ -136,7 +148,9 @@ final class RenewingConnection implements Io.Connection {
         current = next;
         renewing = false;
         draining.add(worn);
-        worn.open.loop().schedule(worn.open::close, DRAIN_SECONDS, TimeUnit.SECONDS);
+        boolean holdsUpRotation = node().rank() > worn.open.node().rank() && !worn.gaveOrders;
+        worn.open.loop().schedule(worn.open::close, holdsUpRotation ? OLD_KEY_SECONDS : DRAIN_SECONDS,
+                TimeUnit.SECONDS);
         worn.closeIfDrained();
     }
 

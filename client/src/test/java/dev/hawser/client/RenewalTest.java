@@ -74,6 +74,31 @@ class RenewalTest extends ClientFixture {
         assertEquals(2, sendsOfSlow.get());
     }
 
+    @Test
+    void anOldConnectionThatOwesAnAnswerDoesNotHoldUpTheRotation() throws Exception {
+        CompletableFuture<Reply.Appended> slow = holdAnAppendAndMoveToANewKey();
+        assertEquals(1, slow.join().version());
+        assertEquals(2, sendsOfSlow.get());
+    }
+
+    /** The node shows no new key, so the client's renewal does not end. */
+    @Test
+    void aNodeWaitsForAClientThatHasSaidThatItWillRenew() throws Exception {
+        client.append("t", "s", event("a"));
+        int before = cluster.node(1).connections.get();
+        assertTrue(cluster.node(1).port.moveSomeBelow(2, 1));
+        await(() -> cluster.node(1).connections.get() > before);
+        client.append("t", "s", event("b"));
+        onAppend((node, request) -> node == 1 && sendsOfSlow.incrementAndGet() == 1 ? MockCluster.SILENCE : null);
+        CompletableFuture<Reply.Appended> slow = client.appendAsync("t", "slow", event("slow"));
+        await(() -> sendsOfSlow.get() == 1);
+        Thread.sleep(1100);
+        assertTrue(cluster.node(1).port.moveSomeBelow(2, 1));
+        cluster.node(1).answerLate();
+        assertEquals(1, slow.join().version());
+        assertEquals(1, sendsOfSlow.get());
+    }
+
     /** Its peers hang up once its old key is retired, and a strict append that they owed would end as unknown. */
     @Test
     void aServerWithANewKeyOfItsOwnDialsAgain() throws Exception {

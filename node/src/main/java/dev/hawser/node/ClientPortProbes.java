@@ -193,6 +193,12 @@ final class ClientPortProbes implements AutoCloseable {
         @Override
         public void replied(long id, Reply reply) {}
 
+        /** The peer's rotation waits for a connection that is pinged. */
+        @Override
+        public void askedToRenew() {
+            roundsUntilDial = 0;
+        }
+
         @Override
         public void closed(@Nullable Throwable cause) {}
     }

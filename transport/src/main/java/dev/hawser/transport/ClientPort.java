@@ -131,13 +131,13 @@ public final class ClientPort {
     public synchronized boolean moveSomeBelow(long rank, int calls) {
         long now = System.nanoTime();
         List<Session> old = sessions.stream().filter(session -> session.shownRank < rank
-                && !(session.gaveOrders && session.leaveBy != null && now - session.leaveBy >= 0)).toList();
+                && !(session.gaveOrders && session.hasOverstayed(now))).toList();
         int toAsk = sessions.size() / calls + 1;
         for (Session session : old) {
-            if (session.leaveBy == null && toAsk-- > 0) {
-                session.leaveBy = now + RENEW_NANOS;
+            if (session.askedAt == null && toAsk-- > 0) {
+                session.askedAt = now;
                 session.askToRenew();
-            } else if (session.leaveBy != null && now - session.leaveBy >= 0) {
+            } else if (session.hasOverstayed(now)) {
                 session.close();
             }
         }
@@ -180,8 +180,9 @@ public final class ClientPort {
         private boolean tunnelAsked;
         private boolean tunnelHasRoom = true;
         private volatile boolean gaveOrders;
-        /** Set once the client has been asked to connect again, under the port's lock. */
-        private @Nullable Long leaveBy;
+        /** Set once the client has been asked to connect again. */
+        private volatile @Nullable Long askedAt;
+        private volatile boolean willRenew;
 
         Session(Sockets.Secured secured) {
             super(secured.channel());
@@ -203,6 +204,9 @@ public final class ClientPort {
 
         @Override
         protected void received(ByteBuffer frame) {
+            if (!frame.hasRemaining() && askedAt != null) {
+                willRenew = true;
+            }
             if (!frame.hasRemaining() && channel.isWritable()) {
                 sendEmptyFrame();
             }
@@ -229,6 +233,14 @@ public final class ClientPort {
                 }
             }
             account();
+        }
+
+        boolean hasOverstayed(long now) {
+            Long since = askedAt;
+            return since != null
+                    && now - since >= (willRenew && !gaveOrders
+                            ? TimeUnit.SECONDS.toNanos(NodeConnection.RENEWAL_SECONDS)
+                            : RENEW_NANOS);
         }
 
         /** A tunnel's bytes are not this node's to add to. */

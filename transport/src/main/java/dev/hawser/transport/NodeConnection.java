@@ -26,13 +26,15 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     /** Above a full batch and the largest append: 1 MiB of data and 1,000 ids and types. */
     public static final int MAX_REQUEST_FRAME_BYTES = 4 << 20;
     public static final int MAX_REPLY_FRAME_BYTES = 64 << 20;
+    /** How long a node that has asked for a new connection keeps the old one, once it has been pinged on it. */
+    public static final int RENEWAL_SECONDS = 15;
     private static final long UPLOAD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Called on the connection's event loop, so it must not block. */
     public interface Listener {
         void replied(long id, Reply reply);
 
-        /** The node has a new key, and will soon close this connection. A new one shows that key. */
+        /** The node has a new key, which a new connection shows. It closes this one in a second, unless it is pinged. */
         default void askedToRenew() {}
 
         /** Called once if the connection had opened. Unanswered requests may or may not have reached the node. */
