@@ -24,6 +24,8 @@ public final class Overload<T> {
     private final long[] servedLately = new long[PERIODS];
     private int period;
     private long lastBacklog;
+    /** The most that a period has served, less an eighth for each period since. */
+    private long mostServed;
     private int growingPeriods;
     private int overflowingPeriods;
     /** The tenants that alone cause the overload. Their neighbours' bursts are still absorbed. */
@@ -69,9 +71,11 @@ public final class Overload<T> {
     private boolean begins(long served, long backlog, boolean overflowed) {
         period = (period + 1) % PERIODS;
         servedLately[period] = served;
-        // A period in which nothing is served is a failover or a pause, and says nothing of capacity.
-        growingPeriods = served > 0 && (overflowed || backlog > lastBacklog) ? growingPeriods + 1 : 0;
-        overflowingPeriods = served > 0 && overflowed ? overflowingPeriods + 1 : 0;
+        // A period in which little is served is a failover or a pause. It says nothing of capacity, unless it lasts.
+        mostServed = Math.max(served, mostServed * 7 / 8);
+        boolean serving = served > mostServed / 4;
+        growingPeriods = serving && (overflowed || backlog > lastBacklog) ? growingPeriods + 1 : 0;
+        overflowingPeriods = serving && overflowed ? overflowingPeriods + 1 : 0;
         lastBacklog = backlog;
         boolean begins = overflowingPeriods >= PERIODS
                 || (growingPeriods >= PERIODS && backlog > Arrays.stream(servedLately).sum());

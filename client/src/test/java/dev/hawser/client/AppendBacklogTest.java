@@ -68,6 +68,21 @@ class AppendBacklogTest {
     }
 
     @Test
+    void aFailoverInWhichAFewShardsGoOnRefusesNothing() {
+        run(1000, 20, 40);
+        run(4000, 20, 1);
+        run(5000, 20, 40);
+        assertEquals(0, refused);
+    }
+
+    @Test
+    void aNodeThatStaysFarSlowerIsShed() {
+        run(1000, 20, 40);
+        run(8000, 20, 2);
+        assertTrue(refused > 0);
+    }
+
+    @Test
     void overloadIsRefusedWhileTheNodeStaysBusyAndLeavesNothingBehind() {
         run(10_000, 10, 5);
         assertTrue(served > 10_000 * 5 * 0.99, "served " + served);
