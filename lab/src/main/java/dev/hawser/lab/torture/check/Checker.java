@@ -115,6 +115,7 @@ public final class Checker {
         IsolationRules.check(history, violations);
         PlannedWorkRules planned = new PlannedWorkRules(history);
         history.lines().forEach(line -> planned.check(line, violations));
+        Stalls.checkHolds(history, violations);
         ReplicaRules.checkIndexes(logs.values(), history.tenants(), violations);
         history.all(Line.Copy.class).forEach(copy -> ReplicaRules.checkCopy(copy, log(copy.stream()), violations));
         ReplicaRules.checkChains(history.all(Line.Chain.class), violations);

@@ -37,6 +37,7 @@ public enum Rule {
     OVERHEARD("P9", "a tenant's request was sent to a retired key"),
     RETIRED_KEY("P9", "an entry committed under a key after its retirement"),
     DISTURBED("progress", "a call failed while only planned work was under way"),
+    STALLED("progress", "a shard stalled for 2 s longer than its frames were held"),
     STUCK("progress", "the cluster did not recover");
     // @formatter:on
 

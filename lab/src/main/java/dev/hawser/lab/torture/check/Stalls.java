@@ -13,6 +13,8 @@ import java.util.Map;
 
 /** Finds the times in which a shard had appends of the Java client waiting, and answered none. */
 final class Stalls {
+    private static final Duration PAST_A_HOLD = Duration.ofSeconds(2);
+
     record Stall(int shard, long start, long end) {
         long millis() {
             return (end - start) / 1000;
@@ -22,6 +24,21 @@ final class Stalls {
     private record Moment(long at, int change, boolean answered) {}
 
     private Stalls() {}
+
+    /** A stall beside held frames may outlast neither their delay nor the end of the hold by much. */
+    static void checkHolds(History history, Violations violations) {
+        long slack = PAST_A_HOLD.toNanos() / 1000;
+        for (Line.Hold hold : history.all(Line.Hold.class)) {
+            for (Stall stall : longerThan(PAST_A_HOLD, history)) {
+                long start = Math.max(stall.start, hold.start());
+                long due = Math.max(start, Math.min(hold.end(), start + hold.delayMillis() * 1000));
+                if (start < hold.end() + slack && stall.end > due + slack) {
+                    violations.add(Rule.STALLED, "shard", stall.shard, "for", stall.millis(), "ms from", stall.start,
+                            hold);
+                }
+            }
+        }
+    }
 
     static List<Stall> longerThan(Duration least, History history) {
         Map<String, ShardRange> tenants = history.tenants();

@@ -2,6 +2,7 @@ package dev.hawser.lab.torture.faults;
 
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Parallel;
+import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.rig.Network;
 import dev.hawser.lab.torture.rig.Rig;
 import java.io.IOException;
@@ -97,6 +98,9 @@ public enum Scenario {
      */
     private static void withFramesHeld(Step step, FaultKind.Action change) throws IOException, InterruptedException {
         Network network = step.rig.network;
+        long start = step.recorder.now();
+        // An HTTPS call may be passed on over a slow link.
+        step.beginPlannedWork(step.rig.members());
         Duration delay = slowDown(step, (from, to) -> Set.of(2, 3).contains(Math.floorMod(from - to, ZONES)),
                 LONGEST_DELAY, () -> network.heldRecords() >= HELD_RECORDS * 1.1);
         network.spareNewConnections();
@@ -107,14 +111,11 @@ public enum Scenario {
         }
         change.on(step);
         network.heal();
+        step.recorder.add(new Line.Hold(start, step.recorder.now(), delay.toMillis()));
     }
 
-    /** An HTTPS call may be passed on over a slow link. */
     private static void rotateWithFramesHeld(Step step) throws IOException, InterruptedException {
-        withFramesHeld(step, held -> {
-            held.beginPlannedWork(held.rig.members());
-            held.operate("keys", "rotate", "--all");
-        });
+        withFramesHeld(step, held -> held.operate("keys", "rotate", "--all"));
     }
 
     /** The held frames are let go once every node knows of the removal, and before the replicas are rebuilt. */

@@ -143,6 +143,9 @@ public sealed interface Line {
      */
     record Crowded(long start, long end, boolean fromOutside) implements Line {}
 
+    /** Some links between nodes held their frames back, each for up to {@code delayMillis}. */
+    record Hold(long start, long end, long delayMillis) implements Line {}
+
     /** A time in which some answers cannot honestly be given. */
     record Fence(Kind kind, long start, long end, Set<Integer> nodes) implements Line {
         /** How long a node that is cut off may go on showing data. */

@@ -284,6 +284,14 @@ class CheckerTest {
             bad("it refuses at once", Rule.DISTURBED, MOVE, CROWDED, givenUp(HTTP, 1, 5, "unavailable")),
             bad("the client gives up on it", Rule.DISTURBED, MOVE, CROWDED,
                     givenUp(CLIENT, 0, 10_000_000, "unavailable")),
+            good("a shard waits for held frames", new Line.Hold(5, 60_000_000, 3000),
+                    givenUp(CLIENT, 0, 4_900_000, "unavailable")),
+            bad("it waits far longer than they are delayed", Rule.STALLED, new Line.Hold(5, 60_000_000, 3000),
+                    givenUp(CLIENT, 0, 5_100_000, "unavailable")),
+            bad("it waits on after they are let go", Rule.STALLED, new Line.Hold(5, 1_000_000, 3000),
+                    givenUp(CLIENT, 0, 3_100_000, "unavailable")),
+            good("its stall ends as they begin to be held", new Line.Hold(8_000_000, 60_000_000, 3000),
+                    givenUp(CLIENT, 0, 9_000_000, "unavailable")),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
 
     @TestFactory
