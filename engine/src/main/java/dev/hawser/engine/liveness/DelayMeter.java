@@ -95,9 +95,10 @@ public final class DelayMeter {
         }
     }
 
-    /** The bytes a second that the busiest leader sends this node. */
-    double busiestRate() {
-        return rates.values().stream().mapToDouble(rate -> rate.bytes).max().orElse(0);
+    /** How many more bytes a second the busiest leader sends to a member than this node does. */
+    double shortfall() {
+        Rate own = rates.get(loop.self());
+        return rates.values().stream().mapToDouble(rate -> rate.bytes).max().orElse(0) - (own == null ? 0 : own.bytes);
     }
 
     /** Below level 4 a peer's figure may leave out commits and syncs, so this node's commits would look slow beside it. */

@@ -3,15 +3,22 @@ package dev.hawser.engine.liveness;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges this node as a leader by one figure: the delay that its callers meet, against the delay that its partners offer.
- * A node that is far slower gives up its shards, rests, and must pass a {@link LinkTrial} before they return.
+ * A node that is far slower gives up shards, rests, and must pass a {@link LinkTrial} before they return.
  * journal/leader-score.md has the measurements.
  */
 public final class LeaderScore {
     private static final double TIMES_SLOWER = 2.5;
+    /** The share of its shards that a slow node gives up for each sample that is just over the bar. */
+    private static final double SMALL_STEP = 0.03;
+    private static final double LARGE_STEP = 0.2;
+    /** The first steps move nothing. Where all delays are long, a hiccup outlasts many samples. */
+    private static final double GRACE = 0.25;
+    private static final double GOLDEN_RATIO = 0.6180339887;
 
     public final DelayMeter meter;
     private final Loop loop;
@@ -27,6 +34,8 @@ public final class LeaderScore {
     private @Nullable LinkTrial trial;
     /** The worst that has lasted since the node was found slow, or 0 if it is not. */
     private long slowDelay;
+    /** The share of the shards that it should not lead. */
+    private double shed = -GRACE;
     private long lasting;
     private long delay;
     private String cause = "";
@@ -75,7 +84,11 @@ public final class LeaderScore {
         long bar = partners.voters().isEmpty() ? Long.MAX_VALUE : bar(rival);
         cause = sample.given() > bar ? sample.cause() : cause;
         lasting = given.lasting();
-        if (lasting > bar) {
+        boolean over = lasting > bar;
+        if (over || !isSlow()) {
+            shed = over ? shed + toShed(sample.given(), rival, bar) : -GRACE;
+        }
+        if (over && shed > 0) {
             if (!isSlow()) {
                 loop.platform.log("appends take " + lasting / 1_000_000 + " ms here, mostly in " + cause + ", and "
                         + rival / 1_000_000 + " ms at its peers");
@@ -87,15 +100,32 @@ public final class LeaderScore {
         if (trial != null) {
             trial.count(sample.given() > bar);
         }
-        boolean found = lasting > bar || (trial != null && trial.hasFailed());
+        boolean found = (over && isSlow()) || (trial != null && trial.hasFailed());
         boolean resting = rest.hold(found ? NodeHealth.SLOW : NodeHealth.WELL, loop.now()) == NodeHealth.SLOW;
         if (trial != null && (resting || trial.isOver())) {
             trial.end();
             trial = null;
             slowDelay = resting ? slowDelay : 0;
+            shed = resting ? shed : -GRACE;
         } else if (trial == null && isSlow() && !resting) {
             trial = new LinkTrial(loop, flusher, meter, partners);
         }
+    }
+
+    /**
+     * Partners that are prompt can take all the shards within half a second. Those that are not may be near their own limits, and would each be pushed
+     * over in turn. They get a little at a time, and no more once this node's queue is draining.
+     */
+    private double toShed(long now, long rival, long bar) {
+        if (rival <= harmless) {
+            return now <= bar ? 0 : LARGE_STEP * now / bar;
+        }
+        return now < lasting ? 0 : SMALL_STEP * Math.sqrt((double) now / bar);
+    }
+
+    /** Whether a shard is among those that this node is too slow for. */
+    public boolean sheds(int shard) {
+        return (Shards.ordinal(shard) * GOLDEN_RATIO) % 1 < shed;
     }
 
     boolean isSlow() {

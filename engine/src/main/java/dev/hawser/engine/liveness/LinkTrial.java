@@ -39,7 +39,7 @@ final class LinkTrial {
 
     /** Call at each tick. */
     void send() {
-        double rate = Math.min(meter.busiestRate(), MOST_BYTES_PER_SECOND / Math.max(1, partners.voters().size()));
+        double rate = Math.min(meter.shortfall(), MOST_BYTES_PER_SECOND / Math.max(1, partners.voters().size()));
         int bytes = (int) Math.min(rate * Math.min(loop.now() - sentAt, loop.timeouts.delaySample()) / 1e9,
                 Message.Trial.MOST_BYTES);
         sentAt = loop.now();

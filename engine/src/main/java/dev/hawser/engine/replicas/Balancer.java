@@ -104,20 +104,20 @@ public final class Balancer {
                     ? null
                     : new Transfer(shard, firstQuick(heirs), movingOut ? Motive.MOVING_OUT : Motive.UNFIT);
         }
-        if (members.getFirst() == loop.self() || shards.fairQueue.isDeep()) {
-            return null; // A deep queue would all have to be sent again.
+        if (members.getFirst() == loop.self()) {
+            return null;
         }
         int zone = order.zoneRank(loop.self());
         return members.stream()
                 .filter(node -> (order.zoneRank(node) < zone
                         || (node.equals(members.getFirst()) && wouldDoAsWell(node)))
-                        && view.health(node) == NodeHealth.WELL && isClose(node) && handOver.isOpenTo(node, false))
+                        && mayBeGiven(node) && handOver.isOpenTo(node, false))
                 .findFirst().map(node -> new Transfer(shard, node, Motive.HOMEWARD)).orElse(null);
     }
 
     private boolean isUnfit(HostedShard shard, NodeHealth own) {
         return switch (own.standing()) {
-            case SLOW -> true;
+            case SLOW -> view.score.sheds(shard.id);
             // It waits until the others would have said the same of themselves. Without disk space on a majority,
             // another leader would do no better, and its election would use some.
             case CANNOT_SERVE -> loop.now() - servedAt >= loop.timeouts.news() && !DiskSpace.isExhausted(shard.replica);
@@ -128,6 +128,12 @@ public final class Balancer {
     private boolean wouldDoBetter(int node, NodeHealth own) {
         return view.health(node).outranks(own)
                 && (own.standing() != Standing.SLOW || view.delay(node) < view.delay(loop.self()));
+    }
+
+    /** A deep queue would all have to be sent again, which pays only if the other node has none. */
+    private boolean mayBeGiven(int node) {
+        return view.health(node) == NodeHealth.WELL && isClose(node)
+                && (!shards.fairQueue.isDeep() || view.score.isFarLonger(view.delay(loop.self()), view.delay(node)));
     }
 
     private boolean wouldDoAsWell(int node) {

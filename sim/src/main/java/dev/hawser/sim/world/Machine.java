@@ -41,6 +41,8 @@ public final class Machine {
     Signer signer;
     boolean firstBoot;
     long extraSyncNanos;
+    /** Whether it is in one of the pauses of {@link #stutter}, for which heartbeats wait in their sockets. */
+    boolean stuttering;
     /** What each of its links to a peer carries, or 0 for no limit. */
     long bytesPerSecond;
     boolean directoryGivenUp;
@@ -261,7 +263,11 @@ public final class Machine {
         long pause = pauseNanos.getAsLong();
         if (victim != null && !victim.isPaused() && pause > 0) {
             victim.pause(true);
-            world.scheduler.after(pause, () -> victim.pause(false));
+            stuttering = true;
+            world.scheduler.after(pause, () -> {
+                stuttering = false;
+                victim.pause(false);
+            });
         }
         world.scheduler.after(pause + runNanos, () -> stutter(pauseNanos, runNanos, over));
     }

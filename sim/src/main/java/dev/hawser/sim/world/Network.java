@@ -279,7 +279,7 @@ public final class Network {
     }
 
     private void heartbeat(Wire wire) {
-        if (!carries(wire.from.machine, wire.to.machine) || wire.to.isPaused()) {
+        if (!carries(wire.from.machine, wire.to.machine) || (wire.to.isPaused() && !wire.to.machine.stuttering)) {
             return;
         }
         byte[] heartbeat = wire.from.engine().failureDetector().heartbeat(wire.to.node());

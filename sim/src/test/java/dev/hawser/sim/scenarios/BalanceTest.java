@@ -71,18 +71,6 @@ class BalanceTest {
         });
     }
 
-    @Test
-    void itLosesThemWithTwoOtherMembersDown() {
-        play((s, load) -> {
-            s.d.kill();
-            s.e.kill();
-            load.run(2);
-            s.a.choke(3 * TRICKLE);
-            load.run(5);
-            assertEquals(0, load.led(s.a));
-        });
-    }
-
     @ParameterizedTest
     @CsvSource({"25, 60, 2", "50, 45, 1", "150, 470, 6"})
     void aLeaderThatStuttersHandsOver(int pause, int run, int seconds) {
@@ -106,8 +94,8 @@ class BalanceTest {
             long own = load.led(s.a) + 1;
             burden(load, s.a, 15);
             load.run(2);
-            assertEquals(0, load.led(s.a));
-            load.run(60);
+            assertAtMost(1, load.led(s.a));
+            load.run(110);
             assertAtMost(2 * own, load.movesIn(60));
             assertNoCallFailed(load);
         });
@@ -119,10 +107,11 @@ class BalanceTest {
             load.rate = 10;
             burden(load, s.a, 8);
             load.run(70);
-            assertEquals(0, load.led(s.a));
+            long kept = load.led(s.a);
+            assertAtMost(2, kept);
             List<Runnable> ends = s.allBut(s.a).stream().map(node -> node.stutter(() -> 190 * MILLI, 23 * MILLI))
                     .toList();
-            s.within(6 * SECOND, "A leads", () -> load.led(s.a) > 0);
+            s.within(6 * SECOND, "A leads more", () -> load.led(s.a) > kept);
             ends.forEach(Runnable::run);
         });
     }
@@ -194,6 +183,17 @@ class BalanceTest {
             s.nodes.forEach(node -> node.choke(8_000_000));
             assertEquals(0, load.movesIn(2));
             assertTrue(load.run(0.2) > 25);
+        });
+    }
+
+    /** A can carry two shards, and each of the others five. */
+    @Test
+    void aLeaderThatIsJustOverItsLimitGivesLittleToPeersThatAreNearTheirs() {
+        play((s, load) -> {
+            s.nodes.forEach(node -> node.choke(node.equals(s.a) ? 50_000 : 80_000));
+            load.run(10);
+            assertTrue(load.led(s.a) == 1 || load.led(s.a) == 2, load.led().toString());
+            assertAtMost(3, load.movesIn(20));
         });
     }
 

@@ -77,7 +77,7 @@ class PreferredZonesTest {
             assertEquals(0, load.movesIn(5));
             s.e.choke(50_000);
             load.run(3);
-            assertEquals(0, load.led(s.e));
+            assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
             s.e.choke(0);
         });
     }

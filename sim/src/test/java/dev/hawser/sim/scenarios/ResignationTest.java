@@ -56,6 +56,25 @@ class ResignationTest {
     }
 
     @Test
+    void aLeaderThatMustGoWaitsForASuccessorThatNeedsItsVote() {
+        Stage.play(s -> {
+            s.d.kill();
+            s.e.kill();
+            s.run(5 * SECOND);
+            s.a.choke(50_000);
+            // Its links fill, so that its resignation could overtake the last of these.
+            for (int i = 0; i < 100; i++) {
+                s.send(s.a, s.newAppend(-1, 800));
+                s.run(MILLI);
+            }
+            long term = s.replica(s.a).term();
+            HandOver.of(s.replica(s.a)).start(s.b.node, true);
+            assertEquals(term + 1, s.replica(s.leader(List.of(s.b))).term());
+            s.a.choke(0);
+        });
+    }
+
+    @Test
     void onlyTheLeadersSealOnThisTermCountsAndOnlyFromItsSuccessor() {
         Stage.play(s -> {
             Signer retired = s.a.signer();
