@@ -69,7 +69,7 @@ public interface Host {
     /** Whether the cluster is below level 4, so that a peer may still take a term from its clock. */
     boolean peersMayLeap();
 
-    /** False for a log that lacks the first entry of the cluster's last restore: no later restore would take its history. */
+    /** False for a restarted replica while the archive has, or may have, more than its log. */
     boolean mayGoOnFrom(Replica replica);
 
     /** {@link Configuration#hasFewVoters}, by the cluster's setting. */

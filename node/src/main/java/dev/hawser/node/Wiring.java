@@ -12,6 +12,7 @@ import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.node.archive.ArchiveAccess;
 import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.config.StartCounts;
 import dev.hawser.node.peers.LinkHost;
 import dev.hawser.node.peers.LinkSettings;
 import dev.hawser.node.peers.PeerLinks;
@@ -53,6 +54,8 @@ final class Wiring implements Platform, LinkHost {
     private final Directory directory;
     private final Store store;
     private final SeatLog seats;
+    private final StartCounts starts;
+    private boolean putBack;
     private boolean startRecorded;
     private @Nullable OldKeySessions oldKeySessions;
 
@@ -73,6 +76,8 @@ final class Wiring implements Platform, LinkHost {
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
                 threads.network(), threads.links(), threads.heartbeats());
+        starts = new StartCounts(config.bundle().folder(), config.data());
+        putBack = starts.dataIsOlder();
         boolean firstBoot = Files.exists(config.bundle().firstBoot()) && !Files.exists(config.bundle().started());
         try {
             engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
@@ -122,8 +127,28 @@ final class Wiring implements Platform, LinkHost {
         if (!startRecorded && engine.founded()) {
             startRecorded = true;
             parts.threads().keys().execute(this::forgetFirstBoot);
+            if (!putBack) {
+                caughtUp();
+            }
         }
         return nanos;
+    }
+
+    @Override
+    public boolean wasPutBack() {
+        return putBack;
+    }
+
+    @Override
+    public void caughtUp() {
+        putBack = false;
+        parts.threads().keys().execute(() -> {
+            try {
+                starts.count();
+            } catch (IOException e) {
+                log("cannot count this start: " + e.getMessage());
+            }
+        });
     }
 
     private void forgetFirstBoot() {

@@ -23,6 +23,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,6 +76,7 @@ public final class Archiver {
     private final Scrubber scrubber;
     private final Cosigner cosigner;
     private final Trimming trimming;
+    private final OutdatedLogs outdated;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
     private final Queue<Integer> turns = new ArrayDeque<>();
     private @Nullable ObjectStore lastStore;
@@ -91,6 +93,7 @@ public final class Archiver {
         scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
         trimming = new Trimming(shards, proofs, publisher, rewriter, scrubber, lanes);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
+        outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
     }
 
     public @Nullable Rejection receive(int from, Message.ForArchive message) {
@@ -163,10 +166,12 @@ public final class Archiver {
             shards.histories.health.archiveMoved();
             directory.startOver();
             scrubber.archiveMoved();
+            outdated.archiveMoved();
         }
         shards.histories.health.eachSecond();
         lanes.eachSecond();
         trimming.eachSecond();
+        outdated.eachSecond();
         directory.proceed();
         led.entrySet().removeIf(each -> {
             boolean lost = moved || !leads(shards.get(each.getKey()));
@@ -356,7 +361,9 @@ public final class Archiver {
                 && (newest.statement().generation() < loop.directory.settledGeneration(shard.id)
                         || newest.seals().stream().anyMatch(proofs::isRetired));
         // Nor can it tell that a recovery gave up what the store has, until there is a volume of the log that went on.
-        boolean stale = retired || backlog.overtakenAt == through(newest);
+        boolean stale = retired || backlog.overtakenAt == through(newest)
+                || !shard.replica.log().committedHistory()
+                        .equals(backlog.published == null ? RecoveryRecord.NONE : backlog.published.history());
         backlog.flushes
                 .removeIf(flush -> !stale && flush.index() <= backlog.look.through() && flush.done().complete(null));
         if (!stale && !backlog.look.hasEvent()) {

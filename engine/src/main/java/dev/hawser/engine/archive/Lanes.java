@@ -19,6 +19,10 @@ final class Lanes {
     final Lane rewrites;
     final Lane scrubs;
     final Lane reserve;
+    /** Elections after a restart wait for these: first those of the shards that this node is to lead. */
+    final Lane firstSearches;
+    final Lane searches;
+    final Lane leadersSearches;
 
     Lanes(ShardSet set) {
         offers = new Lane(set, 4);
@@ -31,10 +35,14 @@ final class Lanes {
         rewrites = new Lane(set, 1);
         scrubs = new Lane(set, 1);
         reserve = new Lane(set, 1);
+        firstSearches = new Lane(set, 32);
+        searches = new Lane(set, 8);
+        leadersSearches = new Lane(set, 2);
     }
 
     void eachSecond() {
-        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs, reserve)
+        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs, reserve, firstSearches,
+                searches, leadersSearches)
                 .forEach(Lane::tick);
     }
 }

@@ -84,7 +84,8 @@ public final class Publisher {
         return new Rereading();
     }
 
-    private Catalog catalog() {
+    /** Throws {@link StoreException} if there is no archive. */
+    public Catalog catalog() {
         ObjectStore store = loop.platform.archive();
         if (store == null) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node has yet to hear where the archive is");

@@ -55,6 +55,12 @@ public interface Platform {
         return null;
     }
 
+    /** Whether the data folder is known to be a copy from before an earlier start of this node. Not every copy is. */
+    boolean wasPutBack();
+
+    /** Every replica of a folder that {@link #wasPutBack} has caught up, so it no longer counts as a copy. */
+    void caughtUp();
+
     /** Runs the node's own work on the archive, on threads that may wait for the store, one for each task. */
     void offloadArchive(Runnable task);
 

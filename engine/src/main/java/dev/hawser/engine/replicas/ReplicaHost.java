@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,8 @@ public final class ReplicaHost implements Host, Peers {
     private long stallLoggedAt;
     private Consumer<Backlog> baseOffers = _ -> {};
     private IntPredicate leaversMayGo = _ -> false;
+    private Predicate<Replica> archiveAllows = _ -> true;
+    private Predicate<Replica> behindArchive = _ -> false;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
@@ -258,13 +261,17 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean mayGoOnFrom(Replica replica) {
-        // The directory's log is made again from the node's copy.
-        return replica.shard() == Shards.DIRECTORY || replica.log().last().term() >= loop.directory.eras().term();
+        return archiveAllows.test(replica);
+    }
+
+    public void compareWithArchiveBy(Predicate<Replica> mayStand, Predicate<Replica> isOutdated) {
+        archiveAllows = mayStand;
+        behindArchive = isOutdated;
     }
 
     /** Whether a shard cannot go on from this replica's log without a recovery. */
     public boolean isOutdated(Replica replica) {
-        return Eligibility.isOutdated(replica);
+        return Eligibility.isOutdated(replica) || behindArchive.test(replica);
     }
 
     @Override

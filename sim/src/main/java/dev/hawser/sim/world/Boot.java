@@ -271,7 +271,7 @@ public final class Boot implements Platform {
 
     @Override
     public long wallMillis() {
-        return 1_800_000_000_000L + (long) (world.scheduler.now() * clockRate) / MILLI;
+        return 1_800_000_000_000L + machine.clockErrorMillis + (long) (world.scheduler.now() * clockRate) / MILLI;
     }
 
     @Override
@@ -298,6 +298,16 @@ public final class Boot implements Platform {
     @Override
     public @Nullable ObjectStore archive() {
         return engine == null || engine.directory().archive() == null ? null : world.archive;
+    }
+
+    @Override
+    public boolean wasPutBack() {
+        return machine.knownCopy;
+    }
+
+    @Override
+    public void caughtUp() {
+        machine.knownCopy = false;
     }
 
     @Override

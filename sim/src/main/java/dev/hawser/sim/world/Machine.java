@@ -46,6 +46,9 @@ public final class Machine {
     /** What each of its links to a peer carries, or 0 for no limit. */
     long bytesPerSecond;
     boolean directoryGivenUp;
+    /** Whether the bundle shows that the disk is from before an earlier start. */
+    boolean knownCopy;
+    long clockErrorMillis;
 
     private final World world;
     private final String name;
@@ -136,6 +139,18 @@ public final class Machine {
         world.trace(() -> this + " gets " + (backup.names().isEmpty() ? "an empty" : "an old") + " disk");
         disk.restore(backup);
         markBehind();
+    }
+
+    /** The same, for a copy that the bundle can tell from the disk that it last ran with. */
+    public void restoreKnownCopy(SimulatedDisk backup) {
+        restore(backup);
+        knownCopy = true;
+    }
+
+    /** Makes the time of day wrong by so much, from now on. */
+    public void setClockError(long millis) {
+        world.trace(() -> this + "'s clock is off by " + millis + " ms");
+        clockErrorMillis = millis;
     }
 
     /** Puts back the bundle as it was founded, with an empty disk. */

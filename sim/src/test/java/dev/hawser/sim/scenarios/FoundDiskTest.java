@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk turns up with a history that its shard has given up, and has trimmed past all that the others hold. */
 class FoundDiskTest {
-    /** Nothing names a history at level 3, and the found one wins the election by its later terms. */
+    /** No recovery has named either history, and the found one wins the election by its later terms. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void itsBaseTakesThePlaceOfNoCommit(boolean storeIsUp) {
@@ -33,10 +33,13 @@ class FoundDiskTest {
             s.run(2 * SECOND);
             Runnable find = s.a.copyWithBundle();
             s.endChecks();
+            // With the store up, the shard would wait for a recovery.
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
             putBacks.forEach(Runnable::run);
             members.forEach(Machine::start);
             IntStream.range(0, 3).forEach(_ -> s.commit());
-            s.run(5 * SECOND);
+            s.world.archive.heal();
+            s.run(20 * SECOND);
             LogPosition acknowledged = s.replica(s.b).log().committed();
             if (!storeIsUp) {
                 s.world.archive.set(FaultyStore.Fault.DOWN, 1);

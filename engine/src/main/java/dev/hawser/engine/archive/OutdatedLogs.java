@@ -1,0 +1,184 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.consensus.Replica;
+import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ReplicaDiagnosis;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a shard whose disks were all put back from going on as if nothing were lost. Its members cannot tell, but the archive can. So a
+ * replica that has restarted stands for election only once it has looked there, and not at all if it lacks what it finds. On the loop.
+ * See {@code journal/histories-in-the-archive.md}.
+ */
+final class OutdatedLogs {
+    /** A power cut may take the store with it, and a shard that has lost nothing must come back all the same. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final String FORKED = "the archive has entries or a recovery that a running shard lacks, as after a put-back or an"
+            + " interrupted recovery, so a restore could not tell which history to take. This node's log names the shard. To keep"
+            + " what the cluster serves, run `hawser node vouch --accept-loss --put-back`";
+
+    private static final class Search {
+        final long since;
+        boolean isRunning;
+        @Nullable
+        List<Sequels.Sequel> found;
+
+        Search(long since) {
+            this.since = since;
+        }
+    }
+
+    private final ShardSet set;
+    private final Loop loop;
+    private final Proofs proofs;
+    private final Publisher publisher;
+    private final Lanes lanes;
+    private final Map<Replica, Search> ofRestarted = new LinkedHashMap<>();
+    private final Map<Ballot, Search> ofLeaders = new HashMap<>();
+    /** What each shard that this node has led was then found to lack. */
+    private final Map<HostedShard, List<Sequels.Sequel>> forked = new HashMap<>();
+    private long answeredAt;
+
+    OutdatedLogs(ShardSet set, Proofs proofs, Publisher publisher, Lanes lanes) {
+        this.set = set;
+        loop = set.loop;
+        this.proofs = proofs;
+        this.publisher = publisher;
+        this.lanes = lanes;
+        answeredAt = loop.now();
+        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated);
+    }
+
+    private boolean mayStand(Replica replica) {
+        if (loop.platform.archive() == null || isRecovered(replica)) {
+            return true;
+        }
+        Search search = ofRestarted.computeIfAbsent(replica, _ -> new Search(loop.now()));
+        if (search.found == null && !search.isRunning) {
+            Sequels sequels = new Sequels(loop, proofs, replica);
+            run(set.host.succession.rank(replica, 0) == 0 ? lanes.firstSearches : lanes.searches, replica, search,
+                    () -> sequels.find(publisher.catalog()), () -> ofRestarted.containsKey(replica) && !replica.isLed(),
+                    _ -> set.timers.markDue(replica.shard()));
+        }
+        return (search.found != null || isOverdue(search)) && !isOutdated(replica);
+    }
+
+    /** While the store gives no answer, only a data folder that is known to be a copy is taken to be behind it. */
+    private boolean isOutdated(Replica replica) {
+        Search search = isRecovered(replica) ? null : ofRestarted.get(replica);
+        return search != null && (search.found != null
+                ? lacksAny(replica, search.found)
+                : isOverdue(search) && loop.platform.wasPutBack());
+    }
+
+    private boolean isOverdue(Search search) {
+        return loop.now() - search.since > PATIENCE_NANOS && loop.now() - answeredAt > PATIENCE_NANOS;
+    }
+
+    private static boolean isRecovered(Replica replica) {
+        return replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
+    }
+
+    private boolean lacksAny(Replica replica, List<Sequels.Sequel> sequels) {
+        RecoveryRecord own = replica.hardState().history();
+        return sequels.stream().anyMatch(sequel -> !own.replaces(sequel.history())
+                && (sequel.entry() == null ? !own.id().equals(sequel.history()) : lacks(replica, sequel.entry())));
+    }
+
+    private boolean lacks(Replica replica, LogPosition entry) {
+        LogPosition mine = replica.log().position(entry.index());
+        return (mine == null ? entry.index() > replica.log().last().index() : !mine.equals(entry))
+                && !loop.directory.hasApplied(replica.shard(), entry);
+    }
+
+    private void run(Lane lane, Replica replica, Search search, Supplier<@Nullable List<Sequels.Sequel>> job,
+            BooleanSupplier wanted, Consumer<List<Sequels.Sequel>> then) {
+        search.isRunning = true;
+        lane.<List<Sequels.Sequel>>run(replica.shard(), Urgency.BLOCKING, job, wanted, found -> {
+            search.isRunning = false;
+            search.found = found;
+            if (found != null) {
+                answeredAt = loop.now();
+                then.accept(found);
+            }
+        });
+    }
+
+    void archiveMoved() {
+        ofRestarted.clear();
+        ofLeaders.clear();
+    }
+
+    void eachSecond() {
+        ofRestarted.keySet().removeIf(replica -> {
+            HostedShard shard = set.get(replica.shard());
+            return shard == null || !shard.replica.equals(replica) || isRecovered(replica);
+        });
+        ofRestarted.keySet().forEach(replica -> set.timers.markDue(replica.shard()));
+        if (loop.platform.wasPutBack() && set.all().stream().allMatch(shard -> isRecovered(shard.replica))) {
+            loop.platform.caughtUp();
+        }
+        ofLeaders.keySet().removeIf(ballot -> !ballot.equals(ballotOfLeader(set.get(ballot.shard()))));
+        if (publisher.isReady()) {
+            set.all().forEach(this::compareAsLeader);
+        }
+        if (forked.entrySet()
+                .removeIf(each -> each.getKey().isDropped() || !lacksAny(each.getKey().replica, each.getValue()))
+                && forked.isEmpty()) {
+            loop.mended(FORKED);
+        }
+    }
+
+    private static @Nullable Ballot ballotOfLeader(@Nullable HostedShard shard) {
+        return shard != null && Archiver.leads(shard) ? shard.replica.log().committedBallot() : null;
+    }
+
+    /** The store may have been down at the election, or at the recovery. So each leader looks once more, and stores its history's record. */
+    private void compareAsLeader(HostedShard shard) {
+        Ballot ballot = ballotOfLeader(shard);
+        if (ballot == null) {
+            return;
+        }
+        Search search = ofLeaders.computeIfAbsent(ballot, _ -> new Search(loop.now()));
+        if (search.found == null && !search.isRunning) {
+            Sequels sequels = new Sequels(loop, proofs, shard.replica);
+            run(lanes.leadersSearches, shard.replica, search, () -> {
+                if (!ballot.history().equals(RecoveryRecord.NONE)) {
+                    publisher.publishDirectory().put(ballot.history(), loop.platform.random());
+                }
+                return sequels.find(publisher.catalog());
+            }, () -> search.equals(ofLeaders.get(ballot)), found -> reportIfForked(shard, search, found));
+        }
+    }
+
+    /** A leader that has been deposed may simply not have heard of those entries. */
+    private void reportIfForked(HostedShard shard, Search search, List<Sequels.Sequel> found) {
+        if (lacksAny(shard.replica, found)) {
+            shard.awaitQuorumRead(loop.now() + loop.timeouts.request(), () -> {
+                if (lacksAny(shard.replica, found)) {
+                    forked.put(shard, found);
+                    loop.platform
+                            .log(ReplicaDiagnosis.name(shard.id) + " lacks entries or a recovery that the archive has");
+                    loop.alarm(FORKED);
+                }
+            }, () -> search.found = null);
+        }
+    }
+}

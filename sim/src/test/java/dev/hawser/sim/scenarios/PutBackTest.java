@@ -1,0 +1,95 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.protocol.Shards;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every data folder is put back from a copy, and the archive has more. */
+class PutBackTest {
+    /** Copies the disks now. The result puts them back, with or without the bundles, and starts the nodes. */
+    private static Runnable copy(Stage s, boolean withBundles) {
+        s.run(2 * SECOND);
+        List<Runnable> copies = s.nodes.stream().<Runnable>map(node -> {
+            SimulatedDisk disk = node.disk.copy();
+            return withBundles ? node.copyWithBundle() : () -> node.restoreKnownCopy(disk);
+        }).toList();
+        return () -> {
+            s.endChecks();
+            copies.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+        };
+    }
+
+    private static void assertWaits(Stage s, int shard) {
+        s.never(20 * SECOND, "it goes on", () -> s.network.running().stream().anyMatch(boot -> boot.leads(shard)));
+    }
+
+    private static boolean hasAlarm(Stage s) {
+        return s.nodes.stream().flatMap(node -> node.boot().alarms().stream())
+                .anyMatch(alarm -> alarm.contains("a running shard lacks"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShardThatLacksFlushedEventsWaits(boolean storeIsUp) {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, storeIsUp);
+            Archiving.archive(s, archivist, 20);
+            s.world.archive.set(FaultyStore.Fault.DOWN, storeIsUp ? 0 : 1);
+            putBack.run();
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void soDoesADirectoryThatLacksARevocation() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            s.operator.revokeCredential(s.key);
+            s.settle();
+            archivist.flushAll();
+            putBack.run();
+            assertWaits(s, Shards.DIRECTORY);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void oneThatNothingShowedAtTheTimeRaisesAnAlarmOnceTheStoreIsBack() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            Archiving.archive(s, archivist, 20);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            putBack.run();
+            s.commit();
+            s.world.archive.heal();
+            s.until("an alarm says so", () -> hasAlarm(s));
+            s.endsDown();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPowerCutWithOneOldDiskNeedsNoOperator(boolean storeIsUp) {
+        Archiving.playArchived((s, archivist) -> {
+            SimulatedDisk old = s.a.disk.copy();
+            Archiving.archive(s, archivist, 20);
+            s.nodes.forEach(Machine::cutPower);
+            s.a.restoreKnownCopy(old);
+            s.world.archive.set(FaultyStore.Fault.DOWN, storeIsUp ? 0 : 1);
+            s.nodes.forEach(Machine::start);
+            assertEquals(42, s.commit().version());
+            s.world.archive.heal();
+            s.never(15 * SECOND, "an alarm", () -> hasAlarm(s));
+        });
+    }
+}
