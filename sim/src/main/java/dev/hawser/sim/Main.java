@@ -52,6 +52,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--resize", description = "Grow a cluster of one or two nodes, put their first disks back, and resize shards under reads.")
     private boolean resize;
 
+    @Option(names = "--recover", description = "Lose a majority of the disks or put all back, several times. Lost disks return, and clocks are wrong.")
+    private boolean recover;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -96,6 +99,9 @@ public final class Main implements Callable<Integer> {
         }
         if (archive) {
             return Simulation.runWithArchive(seed, tracer);
+        }
+        if (recover) {
+            return Simulation.runWithRecoveries(seed, tracer);
         }
         if (resize) {
             return Simulation.runResizing(seed, tracer);

@@ -12,6 +12,7 @@ import dev.hawser.sim.client.Takeover;
 import dev.hawser.sim.client.Workload;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Clients;
+import dev.hawser.sim.faults.Disasters;
 import dev.hawser.sim.faults.Fault;
 import dev.hawser.sim.faults.Nemesis;
 import dev.hawser.sim.faults.Operator;
@@ -198,6 +199,19 @@ public final class Simulation {
                 Check.installAll(world);
                 world.machines().forEach(Machine::start);
             }
+        });
+    }
+
+    /** The cluster loses a majority of its disks, or is put back, several times over. */
+    public static Result runWithRecoveries(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        int replicas = dice.among(3, 5);
+        World world = new World(dice, Shape.plain(replicas + dice.among(0, 3), replicas, dice.among(1, 1, 2)), tracer);
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Archivist archivist = new Archivist(world, operator);
+            startWithArchive(world, operator, archivist);
+            new Disasters(world, operator, archivist).run();
         });
     }
 

@@ -1,0 +1,136 @@
+package dev.hawser.sim.checks;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.History.Fact;
+import dev.hawser.sim.world.WatchedStore;
+import dev.hawser.sim.world.World;
+import dev.hawser.storage.StoredBase;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For a cluster that loses majorities, where the other checks do not hold. From one loss to the next, whatever disks turn up, each
+ * shard has one chain: every commit extends it, no replica gives it up, and every answer is true of it.
+ */
+public final class OneHistory extends Check {
+    private final Set<Fact> everCommitted = new HashSet<>();
+    /** By shard, the end of its chain. A shard has none between a loss and its recovery. */
+    private final Map<Integer, Fact> tips = new HashMap<>();
+    /** The end of the chain when each call was made. */
+    private final Map<Call, Fact> floors = new HashMap<>();
+
+    public OneHistory(World world) {
+        super(world, "one history");
+    }
+
+    /** Nothing is promised until {@link #goesOnFrom}. Returns each shard's last commit. */
+    public Map<Integer, Fact> suspend() {
+        Map<Integer, Fact> last = Map.copyOf(tips);
+        tips.clear();
+        floors.clear();
+        return last;
+    }
+
+    public void goesOnFrom(Fact committed) {
+        tips.put(committed.entry.shard(), committed);
+    }
+
+    public Fact tip(int shard) {
+        return Objects.requireNonNull(tips.get(shard));
+    }
+
+    /** The entry at an index of the log that ends with {@code last}, or null. */
+    public static @Nullable Fact at(@Nullable Fact last, long index) {
+        Fact fact = last;
+        while (fact != null && fact.entry.index() > index) {
+            fact = fact.before;
+        }
+        return fact != null && fact.entry.index() == index ? fact : null;
+    }
+
+    /** Null stands for the start of every log. */
+    public static boolean holds(@Nullable Fact last, @Nullable Fact earlier) {
+        return earlier == null || earlier.equals(at(last, earlier.entry.index()));
+    }
+
+    @Override
+    public void committing(Boot boot, Fact fact) {
+        Fact tip = tips.get(fact.entry.shard());
+        if (tip != null && holds(fact, tip)) {
+            tips.put(fact.entry.shard(), fact);
+        } else {
+            require(tip == null || everCommitted.contains(fact), () -> boot + " commits " + fact + " in a log without " + tip);
+        }
+        Fact next = fact;
+        while (next != null && everCommitted.add(next)) {
+            next = next.before;
+        }
+    }
+
+    @Override
+    public void rebasing(Boot boot, StoredBase stored) {
+        Fact tip = tips.get(stored.base().shard());
+        WatchedStore.Shadow shadow = boot.store().shadow(stored.base().shard());
+        Fact own = shadow.committed == 0 ? null : shadow.log.get(shadow.committed - 1);
+        require(tip == null || !holds(tip, own) || holds(history.fact(stored.base().end().hash()), own) || holds(own, history.fact(stored.base().end().hash())),
+                () -> boot + " gives up " + own + " for the base of another history");
+    }
+
+    @Override
+    public void asked(Call call) {
+        Fact tip = tips.get(history.shardOf(call.request));
+        if (tip != null) {
+            floors.put(call, tip);
+        }
+    }
+
+    @Override
+    public void answered(Call call, Reply reply) {
+        Fact floor = floors.remove(call);
+        if (floor == null) {
+            return;
+        }
+        Fact tip = tip(floor.entry.shard());
+        if (call.request instanceof Request.Append append && reply instanceof Reply.Appended appended) {
+            Token token = Objects.requireNonNull(Token.decode(appended.token(), world.cluster(), tenant(append.tenant()).id()));
+            require(holds(tip, history.fact(token.position().hash())), () -> call + " is acknowledged in another history");
+        } else if (call.request instanceof Request.Read read && reply instanceof Reply.Page page) {
+            List<String> given = page.events().stream().map(stored -> stored.event().id()).toList();
+            List<String> all = ids(tip, read.stream());
+            require(page.head() >= ids(floor, read.stream()).size() && page.head() <= all.size()
+                    && given.equals(all.subList(0, (int) page.head()).reversed().subList(0, given.size())),
+                    () -> call + " gives " + given + " of " + all);
+        }
+    }
+
+    private static List<String> ids(Fact last, String stream) {
+        return Stream.iterate(last, Objects::nonNull, fact -> fact.before).toList().reversed().stream()
+                .flatMap(fact -> fact.entry.body() instanceof EventBatch batch && batch.unsequenced().stream().equals(stream)
+                        ? batch.unsequenced().events().stream().map(Event::id) : Stream.empty()).toList();
+    }
+
+    /** Judges the answer to a reader that has seen a log through an entry. */
+    public void resumed(Fact seen, Reply reply) {
+        Fact tip = tip(seen.entry.shard());
+        if (reply instanceof Reply.Failure failure) {
+            require(failure.code() == ErrorCode.LOST_IN_RESTORE && !holds(tip, seen), () -> "a cursor at " + seen + " gets " + failure);
+            require(failure.version() < seen.entry.index() && holds(tip, at(seen, failure.version())),
+                    () -> "a reader at " + seen + " would skip events by going on after " + failure.version());
+        } else {
+            require(holds(tip, seen), () -> "a cursor at " + seen + " is resumed in another history");
+        }
+    }
+}

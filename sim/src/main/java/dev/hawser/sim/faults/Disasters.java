@@ -1,0 +1,252 @@
+package dev.hawser.sim.faults;
+
+import static dev.hawser.protocol.ids.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.api.Retirements;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.consensus.Replica;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.restore.Cut;
+import dev.hawser.restore.CutFinder;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.HistoryChoice;
+import dev.hawser.sim.checks.Check;
+import dev.hawser.sim.checks.OneHistory;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History.Fact;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.World;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a cluster through several losses of a majority and put-backs, each mended as the manual says. In between, lost disks turn up,
+ * clocks are wrong, and the usual faults strike. Every shard has the same members, and the directory has either those or others.
+ */
+public final class Disasters {
+    private static final long PATIENCE = 120 * SECOND;
+    private static final int MOST_COMMANDS = 8;
+    private static final List<Fault> AFTERSHOCKS = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.TOTAL_POWER_LOSS, Fault.PAUSE,
+            Fault.ISOLATE, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.LAG, Fault.MESSAGE_LOSS, Fault.REPLAY, Fault.REBUILD);
+
+    private record LostDisk(Machine machine, SimulatedDisk disk) {}
+
+    private final World world;
+    private final Dice dice;
+    private final Operator operator;
+    private final Archivist archivist;
+    private final Salvager salvager;
+    private final Ledgers ledgers;
+    private final OneHistory check;
+    private final List<Machine> members;
+    /** Those that the members hold. */
+    private final List<Integer> shards;
+    private final List<LostDisk> lostDisks = new ArrayList<>();
+    private final List<List<Runnable>> backups = new ArrayList<>();
+    /** The members whose disks may be empty or of another history. */
+    private final Set<Machine> unsound = new HashSet<>();
+    /** By shard, where the archive has been seen to end since the last recovery. */
+    private final Map<Integer, @Nullable Fact> flushed = new HashMap<>();
+
+    /** The cluster must run, with an archive. The directory is spared if there are three nodes for it besides the members. */
+    public Disasters(World world, Operator operator, Archivist archivist) {
+        this.world = world;
+        this.operator = operator;
+        this.archivist = archivist;
+        dice = world.dice;
+        salvager = new Salvager(world, operator);
+        ledgers = new Ledgers(world, operator);
+        check = new OneHistory(world);
+        members = List.copyOf(world.machines().subList(0, world.shape.replicas()));
+        shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed().toList();
+    }
+
+    public void run() {
+        world.watch(check);
+        if (!shards.contains(DIRECTORY)) {
+            List<Integer> nodes = world.machines().stream().map(machine -> machine.node).toList();
+            operator.move(DIRECTORY, nodes.subList(members.size(), nodes.size()));
+            shards.forEach(shard -> operator.move(shard, nodes.subList(0, members.size())));
+        }
+        new Recovery(world, operator, () -> {}).run();
+        world.unwatchAll(Check.class);
+        world.watch(check);
+        shards.forEach(shard -> check.goesOnFrom(world.history.log(shard).getLast()));
+        for (int left = dice.nextInt(2, 5); left >= 0; left--) {
+            shake();
+            if (left == 0 || backups.isEmpty() || !dice.oneIn(4)) {
+                converge();
+                backups.add(members.stream().map(Machine::copyWithBundle).toList());
+                ledgers.run(dice.nextLong(6 * SECOND));
+                ledgers.resumeCursors(check);
+                requireRestorable();
+            }
+            if (left > 0) {
+                strike();
+            }
+        }
+    }
+
+    /** Faults that the cluster must bear by itself. */
+    private void shake() {
+        Nemesis nemesis = new Nemesis(world, operator, new Clients(world, operator), dice.shuffled(AFTERSHOCKS).subList(0, dice.among(1, 2, 5)));
+        nemesis.start(dice.among(1, 2, 10) * SECOND);
+        for (int left = dice.nextInt(2, 7); left > 0; left--) {
+            Machine machine = dice.pick(members);
+            switch (dice.nextInt(8)) {
+                case 0 -> machine.setClockError(dice.among(-48, -2, 0, 2, 96) * 3_600_000L);
+                case 1 -> world.archive.set(FaultyStore.Fault.DOWN, dice.among(0, 1));
+                case 2 -> replaceDisk(new LostDisk(machine, new SimulatedDisk(0)));
+                case 3, 4 -> members.forEach(Machine::start);
+                default -> dice.shuffled(lostDisks).stream().limit(dice.among(1, 2)).forEach(this::replaceDisk);
+            }
+            ledgers.run(dice.spread(10 * MILLI, 5 * SECOND));
+        }
+        nemesis.stop();
+        world.unwatch(nemesis);
+        world.archive.heal();
+    }
+
+    /** Only while that leaves a majority sound. */
+    private void replaceDisk(LostDisk found) {
+        unsound.removeIf(machine -> machine.boot() != null && machine.boot().store().isIdle() && shards.stream().allMatch(shard -> hasRejoined(machine, shard)));
+        if (2 * (unsound.size() + (unsound.contains(found.machine) ? 0 : 1)) < members.size()) {
+            unsound.add(found.machine);
+            found.machine.restoreKnownCopy(found.disk);
+            found.machine.start();
+        }
+    }
+
+    private boolean hasRejoined(Machine machine, int shard) {
+        Replica replica = replica(machine, shard);
+        return replica != null && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && OneHistory.holds(check.tip(shard), committed(replica));
+    }
+
+    private static @Nullable Replica replica(Machine machine, int shard) {
+        Boot boot = machine.boot();
+        return boot == null ? null : boot.engine().replica(shard);
+    }
+
+    private Stream<Replica> replicas(int shard) {
+        return members.stream().flatMap(machine -> Stream.ofNullable(replica(machine, shard)));
+    }
+
+    private @Nullable Fact committed(Replica replica) {
+        return world.history.fact(replica.log().committed().hash());
+    }
+
+    private void converge() {
+        for (long end = world.scheduler.now() + PATIENCE; !members.stream().allMatch(this::hasConverged);) {
+            if (world.scheduler.now() > end) {
+                throw new Violation("progress", members.stream().filter(machine -> !hasConverged(machine)).toList() + " do not rejoin");
+            }
+            members.forEach(Machine::start);
+            world.scheduler.run(100 * MILLI);
+        }
+    }
+
+    private boolean hasConverged(Machine machine) {
+        Boot boot = machine.boot();
+        return boot != null && (!shards.contains(DIRECTORY) || boot.engine().directory().position().equals(check.tip(DIRECTORY).entry.position()))
+                && shards.stream().allMatch(shard -> hasRejoined(machine, shard) && check.tip(shard).equals(committed(Objects.requireNonNull(replica(machine, shard)))));
+    }
+
+    /** A restore must take the history that the cluster serves, without being told. */
+    private void requireRestorable() {
+        List<Fact> tips = IntStream.range(0, world.shape.shards()).mapToObj(check::tip).toList();
+        archivist.flushAll();
+        CutFinder finder = new CutFinder(EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE), Retirements.NONE, HistoryChoice.NONE, dice.oneIn(4), _ -> {});
+        for (Fact tip : tips) {
+            Cut cut = finder.find(tip.entry.shard());
+            Fact end = world.history.fact(cut.end().hash());
+            if (cut.damage() != null || !OneHistory.holds(check.tip(cut.shard()), end) || !OneHistory.holds(end, lastEvent(tip))) {
+                throw new Violation("archive", "the log has " + tip + ", and a restore ends at " + end + ": " + cut.damage());
+            }
+            flushed.put(cut.shard(), end);
+        }
+    }
+
+    private static @Nullable Fact lastEvent(Fact last) {
+        return Stream.iterate(last, Objects::nonNull, fact -> fact.before).filter(fact -> fact.entry.body() instanceof EventBatch).findFirst().orElse(null);
+    }
+
+    private void strike() {
+        boolean putsBack = dice.oneIn(3);
+        for (Machine machine : dice.shuffled(members)) {
+            machine.cutPower();
+            ledgers.run(dice.among(0, 0, 1, 3) * SECOND);
+        }
+        Map<Integer, Fact> before = check.suspend();
+        int majority = Shards.majority(members.size());
+        List<Machine> lost = putsBack ? members : dice.shuffled(members).subList(0, dice.nextInt(majority, members.size() + (shards.contains(DIRECTORY) ? 0 : 1)));
+        lost.forEach(machine -> lostDisks.add(new LostDisk(machine, machine.disk.copy())));
+        if (putsBack) {
+            dice.pick(backups).forEach(Runnable::run);
+        } else {
+            lost.forEach(Machine::wipe);
+            lost.forEach(Machine::deleteDirectoryBase);
+        }
+        // The directory needs a copy in reach.
+        List<Machine> away = dice.shuffled(shards.contains(DIRECTORY) ? lost : members).subList(0, dice.nextInt(members.size() - majority + 1));
+        members.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
+        ledgers.run(dice.nextLong(3 * SECOND, 10 * SECOND));
+        for (int shard : shards) {
+            if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
+                throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));
+            }
+            recover(shard, !putsBack, Objects.requireNonNull(before.get(shard)));
+        }
+        flushed.clear();
+        unsound.addAll(members);
+    }
+
+    private Stream<Replica> serving(int shard) {
+        return replicas(shard).filter(Replica::takesProposals);
+    }
+
+    /** Runs the command until the shard serves. It may die half-way, and a node may crash under it. */
+    private void recover(int shard, boolean exact, Fact before) {
+        Catalog catalog = new Catalog(world.archive.faultless(), 0);
+        List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica))).filter(fact -> OneHistory.holds(before, fact)).toList();
+        for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
+            boolean stumbles = tries <= 2 && dice.oneIn(4);
+            RecoveryRecord record = salvager.recover(shard, exact, salvager.inReach(),
+                    catalog.recoveries(shard).stream().map(item -> item.read(catalog)).toList(), signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
+            if (stumbles && dice.oneIn(2)) {
+                world.scheduler.run(dice.spread(MILLI, SECOND));
+                Machine machine = dice.pick(members);
+                machine.cutPower();
+                machine.start();
+            }
+            if (world.scheduler.runUntil(() -> serving(shard).anyMatch(replica -> replica.history().equals(record)), (record == null ? 3 : 20) * SECOND)) {
+                Fact first = Objects.requireNonNull(committed(serving(shard).filter(replica -> replica.history().equals(record)).findFirst().orElseThrow()));
+                if (!survived.stream().allMatch(fact -> OneHistory.holds(first, fact))) {
+                    throw new Violation("best copy", first + " goes on without one of " + survived);
+                }
+                check.goesOnFrom(first);
+                return;
+            }
+            if (record != null && !stumbles) {
+                break;
+            }
+        }
+        throw new Violation("progress", "shard " + shard + " is not recovered");
+    }
+}

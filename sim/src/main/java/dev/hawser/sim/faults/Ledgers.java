@@ -1,0 +1,89 @@
+package dev.hawser.sim.faults;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.sim.checks.OneHistory;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History.Fact;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** A tenant with one stream on each shard, for {@link Disasters}. It writes and reads at any node, and keeps some old cursors. */
+final class Ledgers {
+    private static final String TENANT = "ledgers";
+    private static final int MOST_CURSORS = 24;
+
+    private record Bookmark(Anchor anchor, Fact seen) {}
+
+    private final World world;
+    private final Dice dice;
+    private final List<Bookmark> bookmarks = new ArrayList<>();
+    private String key = "";
+    private int events;
+
+    Ledgers(World world, Operator operator) {
+        this.world = world;
+        dice = world.dice;
+        operator.createTenant(TENANT, world.shape.shards(), issued -> key = issued);
+    }
+
+    /** Sends requests for so long. */
+    void run(long nanos) {
+        for (long end = world.scheduler.now() + nanos; world.scheduler.now() < end;) {
+            int shard = dice.nextInt(world.shape.shards());
+            for (Boot boot : List.copyOf(world.network.running())) {
+                if (boot.leads(shard)) {
+                    world.call(boot, new Request.Append(key, TENANT, stream(shard), Request.Append.ANY_VERSION,
+                            List.of(Event.binary("e" + ++events, "", new byte[200]))), _ -> {});
+                }
+                if (dice.oneIn(8)) {
+                    world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null), _ -> {});
+                }
+            }
+            world.scheduler.run(dice.nextLong(400 * MILLI));
+        }
+    }
+
+    private String stream(int shard) {
+        ShardRange range = Objects.requireNonNull(world.history.directory().tenant(TENANT)).shards();
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "s" + i).filter(name -> range.shardOf(name) == shard).findFirst().orElseThrow();
+    }
+
+    /** Tries every old cursor, and takes a new one on each shard. The cluster must serve. */
+    void resumeCursors(OneHistory check) {
+        for (Bookmark old : bookmarks) {
+            check.resumed(old.seen, feed(old.seen.entry.shard(), old.anchor.index(), old.anchor));
+        }
+        for (int shard = 0; shard < world.shape.shards() && bookmarks.size() < MOST_CURSORS; shard++) {
+            Fact tip = check.tip(shard);
+            if (feed(shard, tip.entry.index(), Anchor.START) instanceof Reply.FeedPage page) {
+                bookmarks.add(new Bookmark(page.anchorAt(tip.entry.index()), tip));
+            }
+        }
+    }
+
+    private Reply feed(int shard, long after, Anchor seen) {
+        for (long end = world.scheduler.now() + 60 * SECOND; world.scheduler.now() < end;) {
+            Call call = world.call(dice.pick(world.network.running()), new Request.Feed(key, TENANT, null, shard, after, 0, 0, seen), _ -> {});
+            world.scheduler.runUntil(() -> call.reply() != null, 10 * SECOND);
+            Reply reply = call.reply();
+            if (reply != null && !(reply instanceof Reply.Failure failure && failure.code().isPassing())) {
+                return reply;
+            }
+            world.scheduler.run(10 * MILLI);
+        }
+        throw new Violation("progress", "no feed of shard " + shard + " is served");
+    }
+}
