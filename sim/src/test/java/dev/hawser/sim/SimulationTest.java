@@ -66,6 +66,11 @@ class SimulationTest {
                 seed -> Simulation.runWithAThief(seed, true, null)));
     }
 
+    @Test
+    void noDiskThatTurnsUpUndoesARecovery() {
+        assertNotEquals(0, timesReached(Landmark.REPLICA_DROPPED, "--recover", seed -> Simulation.runWithRecoveries(seed, null)));
+    }
+
     /** Runs the first dozen seeds of a mode, which must pass. */
     private static long timesReached(Landmark landmark, String mode, LongFunction<Simulation.Result> run) {
         return LongStream.rangeClosed(1, 12).parallel().mapToObj(run).mapToLong(result -> {
