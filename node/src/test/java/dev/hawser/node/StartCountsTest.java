@@ -12,7 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StartCountsTest {
     @Test
-    void aFolderFromBeforeAStartIsOlderUntilItHasCaughtUp(@TempDir Path bundle, @TempDir Path data, @TempDir Path copy) throws IOException {
+    void aFolderFromBeforeAStartIsOlderUntilItHasCaughtUp(@TempDir Path bundle, @TempDir Path data, @TempDir Path copy)
+            throws IOException {
         assertFalse(new StartCounts(bundle, data).dataIsOlder());
         new StartCounts(bundle, data).count();
         Files.copy(data.resolve("last-start"), copy.resolve("last-start"));

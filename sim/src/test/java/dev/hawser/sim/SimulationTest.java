@@ -68,7 +68,8 @@ class SimulationTest {
 
     @Test
     void noDiskThatTurnsUpUndoesARecovery() {
-        assertNotEquals(0, timesReached(Landmark.REPLICA_DROPPED, "--recover", seed -> Simulation.runWithRecoveries(seed, null)));
+        assertNotEquals(0,
+                timesReached(Landmark.REPLICA_DROPPED, "--recover", seed -> Simulation.runWithRecoveries(seed, null)));
     }
 
     /** Runs the first dozen seeds of a mode, which must pass. */

@@ -57,22 +57,23 @@ class ArchivedLossTest {
         }
     }
 
-    /** No command is told of a put-back, so the manual's steps end with a flush. */
+    /** With the store away, only the bundles show that the data folders are copies. */
     @Test
-    void aFlushAfterAPutBackSucceedsOnlyOnceTheArchiveShowsIt() throws Exception {
+    void aPutBackWaitsForTheCommandAndThatForTheArchive() throws Exception {
         try (var cluster = archiving(dir, 1, Map.of())) {
             archiveOne(cluster);
             LostMajorityTest.backUp(cluster, 1, 2, 3);
             archiveMore(cluster);
             Path away = unmount();
             LostMajorityTest.putBack(cluster, "directory-.*\n", 1, 2, 3);
-            awaitRecovered(cluster);
-            cluster.refused("archive flush --timeout 2", "still archiving");
+            cluster.awaitSaying("--put-back");
 
+            cluster.refused("node vouch --accept-loss --put-back", UNMARKED);
             Files.move(away, dir.resolve("vault"));
-            flush(cluster);
+            cluster.ok("node vouch --accept-loss --put-back");
+            awaitRecovered(cluster);
             cluster.stop(1, 2, 3);
-            assertRestoreAsks(cluster);
+            cluster.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
         }
     }
 
@@ -110,9 +111,5 @@ class ArchivedLossTest {
     private static void awaitRecovered(OperatedCluster cluster) throws Exception {
         cluster.await("it serves without the store", () -> cluster.run("read acme s --raw").exit() == 0);
         assertEquals("1", cluster.ok("read acme s --raw").out());
-    }
-
-    private void assertRestoreAsks(OperatedCluster cluster) throws Exception {
-        cluster.refused(restore(dir.resolve("vault"), dir.resolve("bundles"), 3), "two histories");
     }
 }

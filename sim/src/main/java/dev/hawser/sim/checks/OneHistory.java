@@ -12,6 +12,7 @@ import dev.hawser.sim.world.History.Fact;
 import dev.hawser.sim.world.WatchedStore;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.StoredBase;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,7 +73,8 @@ public final class OneHistory extends Check {
         if (tip != null && holds(fact, tip)) {
             tips.put(fact.entry.shard(), fact);
         } else {
-            require(tip == null || everCommitted.contains(fact), () -> boot + " commits " + fact + " in a log without " + tip);
+            require(tip == null || everCommitted.contains(fact),
+                    () -> boot + " commits " + fact + " in a log without " + tip);
         }
         Fact next = fact;
         while (next != null && everCommitted.add(next)) {
@@ -85,7 +87,8 @@ public final class OneHistory extends Check {
         Fact tip = tips.get(stored.base().shard());
         WatchedStore.Shadow shadow = boot.store().shadow(stored.base().shard());
         Fact own = shadow.committed == 0 ? null : shadow.log.get(shadow.committed - 1);
-        require(tip == null || !holds(tip, own) || holds(history.fact(stored.base().end().hash()), own) || holds(own, history.fact(stored.base().end().hash())),
+        require(tip == null || !holds(tip, own) || holds(history.fact(stored.base().end().hash()), own)
+                || holds(own, history.fact(stored.base().end().hash())),
                 () -> boot + " gives up " + own + " for the base of another history");
     }
 
@@ -105,8 +108,10 @@ public final class OneHistory extends Check {
         }
         Fact tip = tip(floor.entry.shard());
         if (call.request instanceof Request.Append append && reply instanceof Reply.Appended appended) {
-            Token token = Objects.requireNonNull(Token.decode(appended.token(), world.cluster(), tenant(append.tenant()).id()));
-            require(holds(tip, history.fact(token.position().hash())), () -> call + " is acknowledged in another history");
+            Token token = Objects
+                    .requireNonNull(Token.decode(appended.token(), world.cluster(), tenant(append.tenant()).id()));
+            require(holds(tip, history.fact(token.position().hash())),
+                    () -> call + " is acknowledged in another history");
         } else if (call.request instanceof Request.Read read && reply instanceof Reply.Page page) {
             List<String> given = page.events().stream().map(stored -> stored.event().id()).toList();
             List<String> all = ids(tip, read.stream());
@@ -116,17 +121,30 @@ public final class OneHistory extends Check {
         }
     }
 
+    /** The log that ends with an entry, newest first. */
+    public static List<Fact> backFrom(Fact last) {
+        List<Fact> log = new ArrayList<>();
+        for (Fact fact = last; fact != null; fact = fact.before) {
+            log.add(fact);
+        }
+        return log;
+    }
+
     private static List<String> ids(Fact last, String stream) {
-        return Stream.iterate(last, Objects::nonNull, fact -> fact.before).toList().reversed().stream()
-                .flatMap(fact -> fact.entry.body() instanceof EventBatch batch && batch.unsequenced().stream().equals(stream)
-                        ? batch.unsequenced().events().stream().map(Event::id) : Stream.empty()).toList();
+        return backFrom(last).reversed().stream()
+                .flatMap(fact -> fact.entry.body() instanceof EventBatch batch
+                        && batch.unsequenced().stream().equals(stream)
+                                ? batch.unsequenced().events().stream().map(Event::id)
+                                : Stream.empty())
+                .toList();
     }
 
     /** Judges the answer to a reader that has seen a log through an entry. */
     public void resumed(Fact seen, Reply reply) {
         Fact tip = tip(seen.entry.shard());
         if (reply instanceof Reply.Failure failure) {
-            require(failure.code() == ErrorCode.LOST_IN_RESTORE && !holds(tip, seen), () -> "a cursor at " + seen + " gets " + failure);
+            require(failure.code() == ErrorCode.LOST_IN_RESTORE && !holds(tip, seen),
+                    () -> "a cursor at " + seen + " gets " + failure);
             require(failure.version() < seen.entry.index() && holds(tip, at(seen, failure.version())),
                     () -> "a reader at " + seen + " would skip events by going on after " + failure.version());
         } else {

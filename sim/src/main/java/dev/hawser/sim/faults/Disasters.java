@@ -1,6 +1,6 @@
 package dev.hawser.sim.faults;
 
-import static dev.hawser.protocol.ids.Shards.DIRECTORY;
+import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
@@ -26,6 +26,7 @@ import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,8 +44,10 @@ import org.jspecify.annotations.Nullable;
 public final class Disasters {
     private static final long PATIENCE = 120 * SECOND;
     private static final int MOST_COMMANDS = 8;
-    private static final List<Fault> AFTERSHOCKS = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.TOTAL_POWER_LOSS, Fault.PAUSE,
-            Fault.ISOLATE, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.LAG, Fault.MESSAGE_LOSS, Fault.REPLAY, Fault.REBUILD);
+    private static final List<Fault> AFTERSHOCKS = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.TOTAL_POWER_LOSS,
+            Fault.PAUSE,
+            Fault.ISOLATE, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.LAG, Fault.MESSAGE_LOSS, Fault.REPLAY,
+            Fault.REBUILD);
 
     private record LostDisk(Machine machine, SimulatedDisk disk) {}
 
@@ -52,7 +55,6 @@ public final class Disasters {
     private final Dice dice;
     private final Operator operator;
     private final Archivist archivist;
-    private final Salvager salvager;
     private final Ledgers ledgers;
     private final OneHistory check;
     private final List<Machine> members;
@@ -71,11 +73,11 @@ public final class Disasters {
         this.operator = operator;
         this.archivist = archivist;
         dice = world.dice;
-        salvager = new Salvager(world, operator);
         ledgers = new Ledgers(world, operator);
         check = new OneHistory(world);
         members = List.copyOf(world.machines().subList(0, world.shape.replicas()));
-        shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed().toList();
+        shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed()
+                .toList();
     }
 
     public void run() {
@@ -106,7 +108,8 @@ public final class Disasters {
 
     /** Faults that the cluster must bear by itself. */
     private void shake() {
-        Nemesis nemesis = new Nemesis(world, operator, new Clients(world, operator), dice.shuffled(AFTERSHOCKS).subList(0, dice.among(1, 2, 5)));
+        Nemesis nemesis = new Nemesis(world, operator, new Clients(world, operator),
+                dice.shuffled(AFTERSHOCKS).subList(0, dice.among(1, 2, 5)));
         nemesis.start(dice.among(1, 2, 10) * SECOND);
         for (int left = dice.nextInt(2, 7); left > 0; left--) {
             Machine machine = dice.pick(members);
@@ -126,7 +129,8 @@ public final class Disasters {
 
     /** Only while that leaves a majority sound. */
     private void replaceDisk(LostDisk found) {
-        unsound.removeIf(machine -> machine.boot() != null && machine.boot().store().isIdle() && shards.stream().allMatch(shard -> hasRejoined(machine, shard)));
+        unsound.removeIf(machine -> machine.boot() != null && machine.boot().store().isIdle()
+                && shards.stream().allMatch(shard -> hasRejoined(machine, shard)));
         if (2 * (unsound.size() + (unsound.contains(found.machine) ? 0 : 1)) < members.size()) {
             unsound.add(found.machine);
             found.machine.restoreKnownCopy(found.disk);
@@ -136,7 +140,8 @@ public final class Disasters {
 
     private boolean hasRejoined(Machine machine, int shard) {
         Replica replica = replica(machine, shard);
-        return replica != null && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && OneHistory.holds(check.tip(shard), committed(replica));
+        return replica != null && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                && OneHistory.holds(check.tip(shard), committed(replica));
     }
 
     private static @Nullable Replica replica(Machine machine, int shard) {
@@ -155,7 +160,8 @@ public final class Disasters {
     private void converge() {
         for (long end = world.scheduler.now() + PATIENCE; !members.stream().allMatch(this::hasConverged);) {
             if (world.scheduler.now() > end) {
-                throw new Violation("progress", members.stream().filter(machine -> !hasConverged(machine)).toList() + " do not rejoin");
+                throw new Violation("progress",
+                        members.stream().filter(machine -> !hasConverged(machine)).toList() + " do not rejoin");
             }
             members.forEach(Machine::start);
             world.scheduler.run(100 * MILLI);
@@ -164,27 +170,34 @@ public final class Disasters {
 
     private boolean hasConverged(Machine machine) {
         Boot boot = machine.boot();
-        return boot != null && (!shards.contains(DIRECTORY) || boot.engine().directory().position().equals(check.tip(DIRECTORY).entry.position()))
-                && shards.stream().allMatch(shard -> hasRejoined(machine, shard) && check.tip(shard).equals(committed(Objects.requireNonNull(replica(machine, shard)))));
+        return boot != null
+                && (!shards.contains(DIRECTORY)
+                        || boot.engine().directory().position().equals(check.tip(DIRECTORY).entry.position()))
+                && shards.stream().allMatch(shard -> hasRejoined(machine, shard)
+                        && check.tip(shard).equals(committed(Objects.requireNonNull(replica(machine, shard)))));
     }
 
     /** A restore must take the history that the cluster serves, without being told. */
     private void requireRestorable() {
         List<Fact> tips = IntStream.range(0, world.shape.shards()).mapToObj(check::tip).toList();
         archivist.flushAll();
-        CutFinder finder = new CutFinder(EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE), Retirements.NONE, HistoryChoice.NONE, dice.oneIn(4), _ -> {});
+        CutFinder finder = new CutFinder(EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE),
+                Retirements.NONE, HistoryChoice.NONE, dice.oneIn(4), _ -> {});
         for (Fact tip : tips) {
             Cut cut = finder.find(tip.entry.shard());
             Fact end = world.history.fact(cut.end().hash());
-            if (cut.damage() != null || !OneHistory.holds(check.tip(cut.shard()), end) || !OneHistory.holds(end, lastEvent(tip))) {
-                throw new Violation("archive", "the log has " + tip + ", and a restore ends at " + end + ": " + cut.damage());
+            if (cut.damage() != null || !OneHistory.holds(check.tip(cut.shard()), end)
+                    || !OneHistory.holds(end, lastEvent(tip))) {
+                throw new Violation("archive",
+                        "the log has " + tip + ", and a restore ends at " + end + ": " + cut.damage());
             }
             flushed.put(cut.shard(), end);
         }
     }
 
     private static @Nullable Fact lastEvent(Fact last) {
-        return Stream.iterate(last, Objects::nonNull, fact -> fact.before).filter(fact -> fact.entry.body() instanceof EventBatch).findFirst().orElse(null);
+        return OneHistory.backFrom(last).stream()
+                .filter(fact -> fact.entry.body() instanceof EventBatch).findFirst().orElse(null);
     }
 
     private void strike() {
@@ -195,7 +208,10 @@ public final class Disasters {
         }
         Map<Integer, Fact> before = check.suspend();
         int majority = Shards.majority(members.size());
-        List<Machine> lost = putsBack ? members : dice.shuffled(members).subList(0, dice.nextInt(majority, members.size() + (shards.contains(DIRECTORY) ? 0 : 1)));
+        List<Machine> lost = putsBack
+                ? members
+                : dice.shuffled(members).subList(0,
+                        dice.nextInt(majority, members.size() + (shards.contains(DIRECTORY) ? 0 : 1)));
         lost.forEach(machine -> lostDisks.add(new LostDisk(machine, machine.disk.copy())));
         if (putsBack) {
             dice.pick(backups).forEach(Runnable::run);
@@ -204,17 +220,30 @@ public final class Disasters {
             lost.forEach(Machine::deleteDirectoryBase);
         }
         // The directory needs a copy in reach.
-        List<Machine> away = dice.shuffled(shards.contains(DIRECTORY) ? lost : members).subList(0, dice.nextInt(members.size() - majority + 1));
+        List<Machine> away = dice.shuffled(shards.contains(DIRECTORY) ? lost : members).subList(0,
+                dice.nextInt(members.size() - majority + 1));
         members.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
         ledgers.run(dice.nextLong(3 * SECOND, 10 * SECOND));
         for (int shard : shards) {
             if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
                 throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));
             }
-            recover(shard, !putsBack, Objects.requireNonNull(before.get(shard)));
+            recover(shard, putsBack, Objects.requireNonNull(before.get(shard)));
         }
         flushed.clear();
         unsound.addAll(members);
+    }
+
+    /** For a command that asks which copy to keep. */
+    private Machine longestCopyOf(Fact last) {
+        return members.stream().max(Comparator.comparingLong(machine -> {
+            Replica replica = replica(machine, last.entry.shard());
+            return replica == null
+                    ? -1
+                    : replica.log().last().index() == 0
+                            ? 0
+                            : OneHistory.holds(last, committed(replica)) ? replica.log().committed().index() + 2 : 1;
+        })).orElseThrow();
     }
 
     private Stream<Replica> serving(int shard) {
@@ -222,28 +251,36 @@ public final class Disasters {
     }
 
     /** Runs the command until the shard serves. It may die half-way, and a node may crash under it. */
-    private void recover(int shard, boolean exact, Fact before) {
+    private void recover(int shard, boolean putsBack, Fact before) {
         Catalog catalog = new Catalog(world.archive.faultless(), 0);
-        List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica))).filter(fact -> OneHistory.holds(before, fact)).toList();
+        List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica)))
+                .filter(fact -> OneHistory.holds(before, fact)).toList();
+        boolean refused = false;
         for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
             boolean stumbles = tries <= 2 && dice.oneIn(4);
-            RecoveryRecord record = salvager.recover(shard, exact, salvager.inReach(),
-                    catalog.recoveries(shard).stream().map(item -> item.read(catalog)).toList(), signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
+            Salvager salvager = new Salvager(world, operator, putsBack,
+                    refused ? List.of(longestCopyOf(before).node) : List.of());
+            RecoveryRecord record = salvager.recover(shard, salvager.inReach(),
+                    catalog.recoveries(shard).stream().map(item -> item.read(catalog)).toList(),
+                    signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
             if (stumbles && dice.oneIn(2)) {
                 world.scheduler.run(dice.spread(MILLI, SECOND));
                 Machine machine = dice.pick(members);
                 machine.cutPower();
                 machine.start();
             }
-            if (world.scheduler.runUntil(() -> serving(shard).anyMatch(replica -> replica.history().equals(record)), (record == null ? 3 : 20) * SECOND)) {
-                Fact first = Objects.requireNonNull(committed(serving(shard).filter(replica -> replica.history().equals(record)).findFirst().orElseThrow()));
+            if (world.scheduler.runUntil(() -> serving(shard).anyMatch(replica -> replica.history().equals(record)),
+                    (record == null ? 3 : 20) * SECOND)) {
+                Fact first = Objects.requireNonNull(committed(
+                        serving(shard).filter(replica -> replica.history().equals(record)).findFirst().orElseThrow()));
                 if (!survived.stream().allMatch(fact -> OneHistory.holds(first, fact))) {
                     throw new Violation("best copy", first + " goes on without one of " + survived);
                 }
                 check.goesOnFrom(first);
                 return;
             }
-            if (record != null && !stumbles) {
+            refused = record == null;
+            if (!refused && !stumbles) {
                 break;
             }
         }

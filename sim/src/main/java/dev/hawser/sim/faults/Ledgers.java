@@ -49,7 +49,8 @@ final class Ledgers {
                             List.of(Event.binary("e" + ++events, "", new byte[200]))), _ -> {});
                 }
                 if (dice.oneIn(8)) {
-                    world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null), _ -> {});
+                    world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null),
+                            _ -> {});
                 }
             }
             world.scheduler.run(dice.nextLong(400 * MILLI));
@@ -58,7 +59,9 @@ final class Ledgers {
 
     private String stream(int shard) {
         ShardRange range = Objects.requireNonNull(world.history.directory().tenant(TENANT)).shards();
-        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "s" + i).filter(name -> range.shardOf(name) == shard).findFirst().orElseThrow();
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "ledger-" + i)
+                .filter(name -> range.shardOf(name) == shard)
+                .findFirst().orElseThrow();
     }
 
     /** Tries every old cursor, and takes a new one on each shard. The cluster must serve. */
@@ -76,7 +79,8 @@ final class Ledgers {
 
     private Reply feed(int shard, long after, Anchor seen) {
         for (long end = world.scheduler.now() + 60 * SECOND; world.scheduler.now() < end;) {
-            Call call = world.call(dice.pick(world.network.running()), new Request.Feed(key, TENANT, null, shard, after, 0, 0, seen), _ -> {});
+            Call call = world.call(dice.pick(world.network.running()),
+                    new Request.Feed(key, TENANT, null, shard, after, 0, 0, seen), _ -> {});
             world.scheduler.runUntil(() -> call.reply() != null, 10 * SECOND);
             Reply reply = call.reply();
             if (reply != null && !(reply instanceof Reply.Failure failure && failure.code().isPassing())) {

@@ -27,8 +27,17 @@ public final class Salvager {
 
     private final World world;
     private final Operator operator;
+    private final boolean putBack;
+    private final List<Integer> from;
 
     public Salvager(World world, Operator operator) {
+        this(world, operator, false, List.of());
+    }
+
+    /** With the command's {@code --put-back} and {@code --from}. */
+    public Salvager(World world, Operator operator, boolean putBack, List<Integer> from) {
+        this.putBack = putBack;
+        this.from = from;
         this.world = world;
         this.operator = operator;
     }
@@ -69,7 +78,8 @@ public final class Salvager {
             return null;
         }
         int authority = topology(nodes).authorities().size() - 1;
-        RecoveryRecord record = plan.record(Id128.random(world.dice), true, archived).signed(world.cluster(), authority,
+        RecoveryRecord record = plan.record(Id128.random(world.dice), !putBack, archived).signed(world.cluster(),
+                authority,
                 world.keys.authority(authority));
         world.trace(() -> "operator: recover shard " + shard + " from " + record.from() + " on " + record.founders());
         signed.accept(record);
@@ -84,8 +94,7 @@ public final class Salvager {
         try {
             return answers.size() < nodes.size()
                     ? null
-                    : RecoveryPlan.of(topology(nodes), world.history.directory().eras().term(), shard, copies,
-                            List.of());
+                    : RecoveryPlan.of(topology(nodes), world.history.directory().eras().term(), shard, copies, from);
         } catch (RecoveryPlan.RefusedException refusal) {
             world.trace(() -> "operator: shard " + shard + " is not recovered, since " + refusal.getMessage());
             return null;

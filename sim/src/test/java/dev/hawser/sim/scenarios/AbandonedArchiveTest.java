@@ -3,10 +3,9 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Retirements;
+import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -14,14 +13,12 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
-import dev.hawser.restore.ForkException;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,13 +54,11 @@ class AbandonedArchiveTest {
             List.of(s.a, s.b).forEach(Machine::wipe);
             s.nodes.forEach(Machine::start);
             s.run(5 * SECOND);
+            // As with --without-archive.
             s.acceptLoss(0);
-            s.leader(s.nodes);
-            // Until the new leader's volume is there, the archive is that of a cluster that was lost before the recovery.
-            KnownBug.shows("what was given up",
-                    () -> assertTrue(cut(s).end().index() < end + 20, "it restores what was given up"));
-            archivist.flushAll();
-            assertTrue(assertThrows(ForkException.class, () -> cut(s)).fork().contains("no event since the fork"));
+            s.until("the leader stores the record", () -> !new Catalog(s.world.archive, 0).recoveries(0).isEmpty());
+            s.run(10 * SECOND);
+            assertEquals(s.replica(s.c).history(), cut(s).certified().base().history());
 
             // Each leader cuts one volume for that, so they must first settle.
             s.run(20 * SECOND);
