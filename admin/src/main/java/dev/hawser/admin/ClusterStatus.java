@@ -166,6 +166,11 @@ public final class ClusterStatus {
         return shard(Shards.DIRECTORY).term() >>> Era.TERM_BITS << Era.TERM_BITS;
     }
 
+    /** Whether a shard stays without a leader until a node is started or vouched for, or it is recovered. */
+    public boolean needsAnOperator(int shard) {
+        return Outage.of(this, shard(shard)).needsAnOperator();
+    }
+
     /** Whether the members that answered cannot bring a shard back, even with a vouch, and a recovery could. */
     public boolean needsRecovery(ShardStatus shard) {
         return !shard.serving() && Outage.of(this, shard).needsRecovery();

@@ -180,6 +180,10 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         return lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking);
     }
 
+    boolean needsAnOperator() {
+        return needsRecovery() || !endsWithAnElection();
+    }
+
     boolean needsRecovery() {
         return copies != Copies.USABLE || (unverified.size() < lacking && !lostData.isEmpty());
     }

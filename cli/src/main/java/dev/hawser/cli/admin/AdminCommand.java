@@ -14,6 +14,10 @@ import java.util.function.BiFunction;
 
 /** A command that works on the profile's cluster as its operator. */
 public abstract class AdminCommand extends HawserCommand {
+    /** Says where an action is recorded that the audit list did not take. */
+    static final String UNLISTED = "hawser: the directory takes no orders yet, so `hawser audit` may not list this;"
+            + " the node's own log does";
+
     protected abstract void run(Admin admin) throws Exception;
 
     @Override
@@ -61,10 +65,8 @@ public abstract class AdminCommand extends HawserCommand {
         }
     }
 
-    /** Says where an action is recorded that the audit list did not take. */
     final void noteUnlisted() {
-        terminal().note("hawser: the directory takes no orders yet, so `hawser audit` may not list this;"
-                + " the node's own log does");
+        terminal().note(UNLISTED);
     }
 
     /** Lists something as a majority of the directory gives it, or warns that it may be old or false. */

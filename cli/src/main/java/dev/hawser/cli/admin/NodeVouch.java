@@ -11,6 +11,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ public final class NodeVouch extends AdminCommand {
     }
 
     @Override
-    protected void run(Admin admin) throws InterruptedException {
+    protected void run(Admin admin) throws IOException, InterruptedException {
         ClusterStatus status = admin.survey();
         Stream.concat(nodes.stream(), from.stream()).forEach(node -> member(status.topology(), node));
         if (acceptLoss) {
@@ -72,12 +73,13 @@ public final class NodeVouch extends AdminCommand {
         }
     }
 
-    private void acceptLoss(Admin admin, ClusterStatus status, Set<Integer> lost) throws InterruptedException {
+    private void acceptLoss(Admin admin, ClusterStatus status, Set<Integer> lost)
+            throws IOException, InterruptedException {
         List<Integer> running = lost.stream().filter(node -> !dryRun && status.reports().containsKey(node)).toList();
         // Without the authority, nothing is begun.
         var _ = admin.authority();
         running.forEach(node -> admin.calls().announce(node, Admin.actor(), "accept the loss on node " + node));
-        List<RecoveryRecord> made = new Salvage(admin, terminal(), status,
+        List<RecoveryRecord> made = new Salvage(admin, adminProfile(), terminal(), status,
                 new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds))
                 .run();
         for (int node : running) {
@@ -85,12 +87,10 @@ public final class NodeVouch extends AdminCommand {
             print(new Vouched(node, true, replicas),
                     "Accepted the loss on node " + node + ", for " + Names.count(replicas, "replica") + ".");
         }
-        if (!dryRun && !admin.record(new Change.Remark("accept the loss on " + Names.nodes(lost)))) {
-            noteUnlisted();
-        }
+
     }
 
-    private void vouch(Admin admin, ClusterStatus status) throws InterruptedException {
+    private void vouch(Admin admin, ClusterStatus status) throws IOException, InterruptedException {
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
         for (NodeStatus report : reports) {
@@ -104,7 +104,7 @@ public final class NodeVouch extends AdminCommand {
         Set<Integer> emptied = nodes.stream().filter(node -> status.histories(node).lossAccepted())
                 .collect(Collectors.toCollection(TreeSet::new));
         if (!emptied.isEmpty()) {
-            new Salvage(admin, terminal(), status, Salvage.Consent.withoutTheSilent(emptied),
+            new Salvage(admin, adminProfile(), terminal(), status, Salvage.Consent.withoutTheSilent(emptied),
                     Duration.ofSeconds(seconds))
                     .run();
         }

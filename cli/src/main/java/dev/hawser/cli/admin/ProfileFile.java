@@ -15,7 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,6 +82,26 @@ final class ProfileFile {
         } catch (IOException e) {
             terminal.note("hawser: the change is made, but " + file + " could not be told of it: " + e);
         }
+    }
+
+    /**
+     * For a profile that knows of more than a recovery has kept of the directory, and would refuse the cluster. Retired keys stay
+     * retired. Returns whether it has changed the file.
+     */
+    static boolean rewind(Path file, DirectoryView kept) throws IOException {
+        Retirements known = Profile.load(file).retirements();
+        Retirements now = kept.topology().retirements(kept.version());
+        boolean ahead = known.version() > now.version() || known.directoryGeneration() > now.directoryGeneration();
+        if (ahead) {
+            Map<Integer, Long> floors = new TreeMap<>(now.keyFloors());
+            known.keyFloors().forEach((node, floor) -> floors.merge(node, floor, Math::max));
+            update(file, old -> new Profile(old.cluster(), old.seeds(), old.roots(), old.certificate(), old.key(),
+                    old.authorities(),
+                    new Retirements(now.version(), Math.max(known.authorityFloor(), now.authorityFloor()),
+                            floors, known.authorityKeys(), now.directoryMembers(), now.directoryGeneration(), 0,
+                            now.shardSigners())));
+        }
+        return ahead;
     }
 
     /** The new addresses first, and then the seeds that have not moved. */

@@ -16,6 +16,8 @@ import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ import java.util.stream.Stream;
 final class Salvage {
     /** So many are halted at a time. */
     private static final int SHARDS_AT_ONCE = 256;
+    /** While its members join the new history, a shard looks as if it needed an operator. */
+    private static final Duration SETTLING = Duration.ofSeconds(20);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
@@ -53,8 +57,7 @@ final class Salvage {
         }
     }
 
-    private final Admin admin;
-    private final RecoveryCalls calls;
+    private final Path profile;
     private final Terminal terminal;
     private final Consent consent;
     private final Deadline deadline;
@@ -63,19 +66,20 @@ final class Salvage {
     /** The shards that are left down, by reason. */
     private final Map<String, Set<Integer>> left = new TreeMap<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
+    private Admin admin;
     private ClusterStatus status;
 
-    Salvage(Admin admin, Terminal terminal, ClusterStatus status, Consent consent, Duration patience) {
+    Salvage(Admin admin, Path profile, Terminal terminal, ClusterStatus status, Consent consent, Duration patience) {
         this.admin = admin;
         this.terminal = terminal;
         this.status = status;
         this.consent = consent;
-        calls = new RecoveryCalls(admin);
+        this.profile = profile;
         deadline = new Deadline(patience);
     }
 
     /** Returns the records, once their shards serve. */
-    List<RecoveryRecord> run() throws InterruptedException {
+    List<RecoveryRecord> run() throws IOException, InterruptedException {
         boolean directoryIsDue = isDue(status.shard(Shards.DIRECTORY));
         List<Integer> nodes = status.reports().keySet().stream()
                 .filter(node -> directoryIsDue || consent.lost.contains(node)).toList();
@@ -86,8 +90,22 @@ final class Salvage {
             status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), consent.putBack,
                     consent.dryRun).align(status, nodes);
         }
+        if (directoryIsDue && !consent.dryRun && ProfileFile.rewind(profile, status.directory())) {
+            terminal.note(profile
+                    + " knew of those orders, and has been rewritten. Run `hawser trust refresh` on other profiles.");
+            try (Admin rewound = Admin.connect(profile)) {
+                admin = rewound;
+                status = admin.survey();
+                return recoverAll();
+            }
+        }
+        return recoverAll();
+    }
+
+    private List<RecoveryRecord> recoverAll() throws InterruptedException {
         if (!consent.dryRun) {
-            calls.acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
+            new RecoveryCalls(admin)
+                    .acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
         }
         if (isDue(status.shard(Shards.DIRECTORY))) {
             recover(List.of(Shards.DIRECTORY));
@@ -99,6 +117,10 @@ final class Salvage {
         }
         awaitServing();
         left.forEach((why, shards) -> terminal.note("Still down: " + Names.shards(shards) + ", since " + why + "."));
+        if (!consent.dryRun && !(status.shard(Shards.DIRECTORY).serving()
+                && admin.record(new Change.Remark("accept the loss on " + Names.nodes(consent.lost))))) {
+            terminal.note(AdminCommand.UNLISTED);
+        }
         awaitArchived();
         return made;
     }
@@ -132,6 +154,7 @@ final class Salvage {
     }
 
     private void recover(List<Integer> due) throws InterruptedException {
+        RecoveryCalls calls = new RecoveryCalls(admin);
         requireThisRelease(holders(due));
         List<RecoveryPlan> plans = plan(due, calls.copies(holders(due), due));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
@@ -241,6 +264,7 @@ final class Salvage {
     }
 
     private void awaitServing() throws InterruptedException {
+        Deadline stuck = new Deadline(SETTLING);
         while (!made.isEmpty()) {
             status = Waiting.outlast(deadline, admin::survey);
             List<Integer> down = made.stream().map(RecoveryRecord::shard).filter(id -> !status.shard(id).serving())
@@ -249,7 +273,8 @@ final class Salvage {
                 return;
             }
             terminal.progress("Waiting for the members of " + Names.shards(down) + " to copy the log");
-            if (!deadline.pause()) {
+            stuck = down.stream().allMatch(status::needsAnOperator) ? stuck : new Deadline(SETTLING);
+            if (!deadline.pause() || !stuck.pause()) {
                 throw CliException.failed("there are still no writes to " + Names.shards(down)
                         + "; see `hawser status`, and run this again if it says so");
             }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /**
  * A node that was away while the directory was recovered may have applied entries that were given up, and could never follow it
- * again. It gives up its copy once most of its peers show that theirs are in a history which names its own as replaced.
+ * again. It gives up its copy once most of its peers show that theirs are in another history, unless its own has replaced that one.
  */
 public final class DirectoryRewind {
     private record Shown(RecoveryRecord history, long at) {}
@@ -41,7 +41,7 @@ public final class DirectoryRewind {
     public void onShown(int from, RecoveryRecord history) {
         shown.put(from, new Shown(history, loop.now()));
         long shared = history.sharesThrough(sync.history());
-        if (givingUp || !sync.hasAllDeltas() || !history.replaces(sync.history().id())
+        if (givingUp || !sync.hasAllDeltas() || sync.history().replaces(history.id())
                 || loop.directory.version() <= shared || !isShownByMost(history)) {
             return;
         }

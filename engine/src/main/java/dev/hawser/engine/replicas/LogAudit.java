@@ -158,7 +158,7 @@ final class LogAudit {
         if (signed != null && loop.now() - signed.until < 0 && log.committed().index() < signed.position.index()) {
             LogPosition mine = log.position(signed.position.index());
             if (mine != null && !mine.equals(signed.position)) {
-                replace(signed);
+                replace(shard, signed);
                 return false;
             }
         }
@@ -179,7 +179,15 @@ final class LogAudit {
             open.comparedAt = loop.now();
             askToConfirm(open);
             open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open, rival)));
-            if (open.rivals.containsKey(replica.leader())) {
+            LogPosition ofLeader = open.rivals.get(replica.leader());
+            if (ofLeader != null && !log.history().equals(replica.history())) {
+                // The recovery that this replica has entered chose the leader's log, and may have no majority without it.
+                loop.later(() -> {
+                    if (!shard.isDropped()) {
+                        startAgain(open, ofLeader);
+                    }
+                });
+            } else if (ofLeader != null) {
                 // The others may have restarted, and be unable to commit or sign anything while they wait for this one.
                 LogResets.giveUpSeat(replica);
             }
@@ -290,13 +298,18 @@ final class LogAudit {
                 ? "retired keys had misled this node's replica of " + ReplicaDiagnosis.name(shard.id)
                         + ", which it has dropped and copies again. Someone holds those keys, and clients that reached this node"
                         + " before it heard of their retirement may have been told what never happened"
-                : "this node had entries that its shards went on without, as after an accepted loss, so it copies those again");
-        replace(new Proven(signed, loop.now() + PROVEN_NANOS));
+                : "this node had entries that its shards went on without, as after a put-back, so it copies those again");
+        if (proved.ofRetirement) {
+            replace(shard, new Proven(signed, loop.now() + PROVEN_NANOS));
+        } else {
+            new OverruledLogs(set).setAside(shard, 0,
+                    halted -> replace(halted, new Proven(signed, loop.now() + PROVEN_NANOS)));
+        }
     }
 
-    private void replace(Proven signed) {
+    private void replace(HostedShard wrong, Proven signed) {
         loop.mended(TIED);
-        set.replaceWithEmpty(shard);
+        set.replaceWithEmpty(wrong);
         HostedShard fresh = set.get(shard.id);
         if (fresh != null) {
             fresh.audit.proven = signed;

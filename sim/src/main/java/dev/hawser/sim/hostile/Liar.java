@@ -3,6 +3,7 @@ package dev.hawser.sim.hostile;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.directory.Build;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
@@ -15,6 +16,7 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
@@ -138,6 +140,9 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
             claimArchived(boot, to, batch);
+            if (world.history.directory().level() >= Build.FOURTH_LEVEL) {
+                claimRecovered(boot, to, batch);
+            }
             Id128 roll = new Id128(batch.shard(), batch.first().index());
             sent(boot, to, new Message.Trial(1, new byte[]{4}));
             sent(boot, to, new Message.TrialEcho(1));
@@ -162,6 +167,18 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.Kept(shard, 0, 1, 1, true));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
                 new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
+    }
+
+    /** Of a recovery that only the liar has signed. */
+    private void claimRecovered(Boot boot, int to, SealedBatch batch) {
+        int shard = batch.shard();
+        RecoveryRecord record = RecoveryRecord.NONE
+                .fork(shard, new RecoveryRecord.Fork(new Id128(1, 2), batch.end()), List.of(), List.of(liar.node))
+                .signed(world.cluster(), 0, liar.signer().key());
+        sent(boot, to, new Message.InHistory(record.id(), new Message.Probe(shard, 1)));
+        sent(boot, to, new Message.HistoryQuery(shard, 1, record.id()));
+        sent(boot, to, new Message.HistoryAnswer(shard, 1, record, Message.HistoryAnswer.Hold.SERVING));
+        sent(boot, to, new Message.DirectoryHistory(record));
     }
 
     private void attack(int node, Message message, boolean own) {

@@ -156,6 +156,30 @@ class NamedHistoriesTest {
         });
     }
 
+    /** B and C fork with no record. B's log then looks like a part of C's, and the recovery has no majority without it. */
+    @Test
+    void aFounderWhoseLogHadForkedUnnamedGivesItUp() {
+        play(s -> {
+            List<Runnable> putBacks = Stream.of(s.a, s.b, s.c).map(Machine::copyWithBundle).toList();
+            s.commit();
+            s.run(3 * SECOND);
+            Runnable findDisk = s.b.copyWithBundle();
+            putBacks.forEach(Runnable::run);
+            startAll(s);
+            IntStream.range(0, 3).forEach(_ -> s.commit());
+            s.run(3 * SECOND);
+            List.of(s.a, s.c).forEach(Machine::kill);
+            findDisk.run();
+            List.of(s.b, s.c).forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            s.until("B has set its log aside", () -> !s.b.setAside.isEmpty());
+            s.run(SECOND);
+            s.acceptLoss(0);
+            assertEquals(5, s.commit().version());
+        });
+    }
+
     @Test
     void aShardThatServesLosesNothingToARecovery() {
         play(s -> {
