@@ -14,6 +14,7 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,11 +212,25 @@ final class Follower implements Role {
 
     /** Without room the way on is a commit, which frees some. */
     private boolean hasRoom() {
+        commitTheChoiceForRoom();
         boolean room = host.tails().hasRoom(replica, replica.leader());
         if (!room && proofAskedAt < log.lastIndex()) {
             askProof();
         }
         return room;
+    }
+
+    /**
+     * Founders that are still copying may be the majority, and then nobody can prove a commit to them. But the authority has signed
+     * the end of what they copy, and they answer nobody until their chain has reached it.
+     */
+    private void commitTheChoiceForRoom() {
+        RecoveryRecord history = replica.history();
+        if (!log.history().equals(history) && history.founders().contains(host.self())
+                && !replica.hardState().lostData()
+                && !host.tails().hasRoom(replica, replica.leader())) {
+            replica.commit(Math.min(agreed(), history.from().index()));
+        }
     }
 
     private @Nullable Rejection check(Peer from, List<SealedBatch> batches, @Nullable RunSplit split) {
@@ -375,6 +390,7 @@ final class Follower implements Role {
 
     @Override
     public boolean tick() {
+        commitTheChoiceForRoom();
         if (declined && isLed()) {
             // Commits may be waiting for this member, and the leader would not ask for seconds.
             askResend(agreed());

@@ -7,9 +7,11 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.directory.DirectoryStart;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.operations.Operations;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -44,7 +47,7 @@ record FallBack(Node.Parts parts, Directory directory, long base) {
         operations.registerForAuthority(AdminClient.FALL_BACK,
                 (_, call) -> {
                     WireReader in = new WireReader(call.body());
-                    to(parts, LogPosition.read(in), in.bool());
+                    to(parts, LogPosition.read(in), in.bool() ? OptionalLong.of(0) : OptionalLong.empty());
                     return new Reply.Result(new byte[0]);
                 });
     }
@@ -59,20 +62,20 @@ record FallBack(Node.Parts parts, Directory directory, long base) {
                 facts.authorityFloor(), facts.floors(), credentials.size(), revoked, facts.directoryGeneration());
     }
 
-    /** {@code withCopy} is for a node that has applied entries which were given up, or has started from a base with such. */
-    static void to(Node.Parts parts, LogPosition end, boolean withCopy) throws IOException {
+    /** {@code kept} is how much of its own copy a node keeps that has applied entries which were given up. */
+    static void to(Node.Parts parts, LogPosition end, OptionalLong kept) throws IOException {
         parts.trust().fallBackTo(end);
-        if (withCopy) {
-            PrivateFiles.replace(parts.config().bundle().directoryGivenUp(), "");
+        if (kept.isPresent()) {
+            PrivateFiles.replace(parts.config().bundle().directoryGivenUp(), Long.toString(kept.getAsLong()));
         }
         var _ = parts.threads().heartbeats().schedule(() -> parts.died().accept(new RestartException(end.index())),
                 RESTART_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** At a start, before anything has read the copy. */
-    static void finish(Bundle bundle, Store store) throws IOException {
+    static void finish(Bundle bundle, Hash cluster, Store store) throws IOException {
         if (Files.exists(bundle.directoryGivenUp())) {
-            store.dropDirectoryRecords();
+            DirectoryStart.giveUpAfter(Long.parseLong(Files.readString(bundle.directoryGivenUp())), cluster, store);
             PrivateFiles.delete(bundle.directoryBase());
             PrivateFiles.delete(bundle.directoryGivenUp());
         }

@@ -126,7 +126,7 @@ public final class Node implements NodeContext, AutoCloseable {
             Store store = openStore(parts);
             // The store's lock shows that no other process runs this bundle.
             keys.deleteLeftovers();
-            FallBack.finish(bundle, store);
+            FallBack.finish(bundle, config.cluster(), store);
             Directory directory = startDirectory(parts, genesis, build, store);
             FallBack fallBack = new FallBack(parts, directory, directory.version());
             wiring = new Wiring(parts, directory, store);

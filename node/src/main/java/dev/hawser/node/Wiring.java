@@ -34,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -273,8 +274,8 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public void giveUpDirectory(LogPosition kept) throws IOException {
-        FallBack.to(parts, kept, true);
+    public void giveUpDirectory(LogPosition pin, long kept) throws IOException {
+        FallBack.to(parts, pin, OptionalLong.of(kept));
     }
 
     @Override

@@ -100,8 +100,8 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Keeps a record that belongs to no shard, for ever. Notes count from 0. */
     void addDirectoryRecord(byte[] directoryRecord);
 
-    /** Forgets every note, before any is read. That is durable once the next note is. */
-    void dropDirectoryRecords();
+    /** Forgets the notes from this one on, before a node runs on them. That is durable once the next note is. */
+    void dropDirectoryRecords(int from);
 
     /** Call it before storing anything that holds a recovery. Releases that know none then refuse the folder by its format. */
     void expectRecoveries();

@@ -9,6 +9,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.peer.message.Delta;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -58,6 +59,15 @@ public final class DirectoryStart {
                 IntStream.range(0, notes).boxed()
                         .flatMap(note -> Stream.ofNullable(StoredDeltas.read(directory, store, note)))
                         .flatMap(delta -> delta.entries().stream()).flatMap(DirectoryStart::eraAuthorities));
+    }
+
+    /** Before the copy is made: drops the first note that goes past an index, and all later ones. */
+    public static void giveUpAfter(long kept, Hash cluster, Store store) {
+        IntStream.range(0, store.directoryRecordCount()).filter(note -> {
+            byte[] bytes = store.directoryRecord(note);
+            return bytes == null
+                    || WireReader.whole(bytes, in -> Delta.read(cluster, in)).entries().getLast().index() > kept;
+        }).findFirst().ifPresent(store::dropDirectoryRecords);
     }
 
     /** An order that begins an era counts only in that era's first term. Anyone could have offered it in another. */

@@ -65,7 +65,9 @@ final class LogRefill {
 
     /** It holds up the loop for as long as it takes to read the directory. */
     private boolean refill(HostedShard shard) {
-        if (!sync.hasAllDeltas() || loop.now() - retryAt < 0) {
+        // It is then the copy that a recovery has given up.
+        boolean replaced = shard.replica.log().history().replaces(sync.history().id());
+        if (replaced || !sync.hasAllDeltas() || loop.now() - retryAt < 0) {
             return false;
         }
         retryAt = loop.now() + loop.timeouts.request();

@@ -97,10 +97,10 @@ public interface Platform {
     void keepDirectoryBase(byte[] base) throws IOException;
 
     /**
-     * Gives up the directory's copy and what the bundle knows of it past this position, and starts the node again. It waits for the
-     * disk, and is never called on the loop.
+     * Gives up the directory's copy after an index, takes another pin, and starts the node again. It waits for the disk, and is never
+     * called on the loop.
      */
-    void giveUpDirectory(LogPosition kept) throws IOException;
+    void giveUpDirectory(LogPosition pin, long kept) throws IOException;
 
     /**
      * Keeps the events of some entries, durably, where an operator can read them. It waits for the disk, and is never called on the

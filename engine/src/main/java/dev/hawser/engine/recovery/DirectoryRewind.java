@@ -2,8 +2,10 @@ package dev.hawser.engine.recovery;
 
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.io.IOException;
@@ -31,6 +33,7 @@ public final class DirectoryRewind {
     }
 
     public void eachSecond() {
+        followOwnReplica();
         shown.values().removeIf(each -> loop.now() - each.at > loop.timeouts.stragglers());
         if (sync.hasAllDeltas() && !sync.history().equals(RecoveryRecord.NONE)) {
             shards.failureDetector.peers(heartbeat -> !shards.failureDetector.holdsDirectoryOf(heartbeat))
@@ -40,15 +43,28 @@ public final class DirectoryRewind {
 
     public void onShown(int from, RecoveryRecord history) {
         shown.put(from, new Shown(history, loop.now()));
-        long shared = history.sharesThrough(sync.history());
-        if (givingUp || !sync.hasAllDeltas() || sync.history().replaces(history.id())
-                || loop.directory.version() <= shared || !isShownByMost(history)) {
-            return;
+        if (!sync.history().replaces(history.id()) && isShownByMost(history)) {
+            rewind(history, 0);
         }
-        givingUp = true;
-        loop.directory.audit().stream().filter(order -> order.index() > shared && order.refusal() == null)
-                .forEach(order -> loop.platform.log("a recovery gave up this order: " + order.summary()));
-        loop.offload(() -> giveUp(history.from()), done -> givingUp = done);
+    }
+
+    /** A returning node may have brought the members' copies past the chosen position, before they could publish their own. */
+    private void followOwnReplica() {
+        HostedShard own = shards.get(Shards.DIRECTORY);
+        RecoveryRecord history = own == null ? RecoveryRecord.NONE : own.replica.log().committedHistory();
+        if (history.replaces(sync.history().id()) && loop.directory.hasApplied(Shards.DIRECTORY, history.from())) {
+            rewind(history, history.from().index());
+        }
+    }
+
+    private void rewind(RecoveryRecord history, long kept) {
+        long shared = history.sharesThrough(sync.history());
+        if (!givingUp && sync.hasAllDeltas() && loop.directory.version() > shared) {
+            givingUp = true;
+            loop.directory.audit().stream().filter(order -> order.index() > shared && order.refusal() == null)
+                    .forEach(order -> loop.platform.log("a recovery gave up this order: " + order.summary()));
+            loop.offload(() -> giveUp(history.from(), kept), done -> givingUp = done);
+        }
     }
 
     private boolean isShownByMost(RecoveryRecord history) {
@@ -57,9 +73,9 @@ public final class DirectoryRewind {
                 .count() > peers.size();
     }
 
-    private boolean giveUp(LogPosition kept) {
+    private boolean giveUp(LogPosition pin, long kept) {
         try {
-            loop.platform.giveUpDirectory(kept);
+            loop.platform.giveUpDirectory(pin, kept);
             return true;
         } catch (IOException e) {
             loop.post(() -> loop.alarm("this node cannot give up its copy of the directory: " + e.getMessage()));

@@ -93,9 +93,9 @@ public final class Boot implements Platform {
                 LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
         store = opened;
         world.tell(watcher -> watcher.opened(this, opened));
-        if (machine.directoryGivenUp) {
-            machine.directoryGivenUp = false;
-            opened.dropDirectoryRecords();
+        if (machine.directoryKept != Machine.WHOLE_COPY) {
+            DirectoryStart.giveUpAfter(machine.directoryKept, world.cluster(), opened);
+            machine.directoryKept = Machine.WHOLE_COPY;
         }
         Directory directory = DirectoryStart.of(world.keys.genesis(), Build.CURRENT, machine.pin, machine.directoryBase,
                 opened, why -> {
@@ -361,10 +361,10 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public void giveUpDirectory(LogPosition kept) {
+    public void giveUpDirectory(LogPosition pin, long kept) {
         world.scheduler.after(0, () -> {
             if (equals(machine.boot())) {
-                machine.giveUpDirectory(kept, true);
+                machine.giveUpDirectory(pin, kept);
             }
         });
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's disk and bundle, which outlast its processes. A twin is a second machine with the same node id. */
 public final class Machine {
+    public static final long WHOLE_COPY = Long.MAX_VALUE;
     /** Stands for damage whose end cannot be seen from the names of the files. */
     private static final String ELSEWHERE = "";
 
@@ -45,7 +46,7 @@ public final class Machine {
     boolean stuttering;
     /** What each of its links to a peer carries, or 0 for no limit. */
     long bytesPerSecond;
-    boolean directoryGivenUp;
+    long directoryKept = WHOLE_COPY;
     /** Whether the bundle shows that the disk is from before an earlier start. */
     boolean knownCopy;
     long clockErrorMillis;
@@ -161,12 +162,12 @@ public final class Machine {
         directoryBase = null;
     }
 
-    /** Restarts the node with this pin, and perhaps with no copy of the directory. */
-    public void giveUpDirectory(LogPosition kept, boolean withCopy) {
+    /** Restarts the node with another pin, and with its copy of the directory through an index. */
+    public void giveUpDirectory(LogPosition pinned, long kept) {
         kill();
-        pin = kept;
-        directoryBase = withCopy ? null : directoryBase;
-        directoryGivenUp = withCopy;
+        pin = pinned;
+        directoryBase = kept == WHOLE_COPY ? directoryBase : null;
+        directoryKept = kept;
         start();
     }
 

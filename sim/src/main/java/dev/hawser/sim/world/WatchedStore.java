@@ -255,8 +255,8 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void dropDirectoryRecords() {
-        store.dropDirectoryRecords();
+    public void dropDirectoryRecords(int from) {
+        store.dropDirectoryRecords(from);
     }
 
     @Override

@@ -115,6 +115,18 @@ class NamedHistoriesTest {
         });
     }
 
+    /** A node holds about 500 uncommitted entries here. */
+    @Test
+    void emptiedFoundersCopyALogThatNoMajorityCanProve() {
+        play(s -> {
+            IntStream.range(0, 1500).forEach(_ -> s.commit());
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            startAll(s);
+            s.acceptLoss(0);
+            assertEquals(1502, s.commit().version());
+        });
+    }
+
     @Test
     void aRecordThatNeverTookEffectOverrulesNobody() {
         play(s -> {

@@ -190,8 +190,8 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void dropDirectoryRecords() {
-        catalog.dropDirectoryRecordsFrom(0);
+    public void dropDirectoryRecords(int from) {
+        catalog.dropDirectoryRecordsFrom(from);
     }
 
     @Override
