@@ -201,7 +201,11 @@ public final class Disasters {
     }
 
     private void strike() {
-        boolean putsBack = dice.oneIn(3);
+        // No recovery makes up for the last copy of the directory.
+        List<Machine> spared = dice.shuffled(members).stream()
+                .filter(machine -> shards.contains(DIRECTORY) && hasConverged(machine)).limit(1).toList();
+        boolean putsBack = dice.oneIn(3) || (shards.contains(DIRECTORY) && spared.isEmpty());
+        List<Machine> exposed = members.stream().filter(machine -> !spared.contains(machine)).toList();
         for (Machine machine : dice.shuffled(members)) {
             machine.cutPower();
             ledgers.run(dice.among(0, 0, 1, 3) * SECOND);
@@ -210,8 +214,7 @@ public final class Disasters {
         int majority = Shards.majority(members.size());
         List<Machine> lost = putsBack
                 ? members
-                : dice.shuffled(members).subList(0,
-                        dice.nextInt(majority, members.size() + (shards.contains(DIRECTORY) ? 0 : 1)));
+                : dice.shuffled(exposed).subList(0, dice.nextInt(majority, exposed.size() + 1));
         lost.forEach(machine -> lostDisks.add(new LostDisk(machine, machine.disk.copy())));
         if (putsBack) {
             dice.pick(backups).forEach(Runnable::run);
@@ -219,8 +222,7 @@ public final class Disasters {
             lost.forEach(Machine::wipe);
             lost.forEach(Machine::deleteDirectoryBase);
         }
-        // The directory needs a copy in reach.
-        List<Machine> away = dice.shuffled(shards.contains(DIRECTORY) ? lost : members).subList(0,
+        List<Machine> away = dice.shuffled(exposed).subList(0,
                 dice.nextInt(members.size() - majority + 1));
         members.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
         ledgers.run(dice.nextLong(3 * SECOND, 10 * SECOND));
