@@ -268,7 +268,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {type: object, additionalProperties: true}
+              schema: {$ref: '#/components/schemas/Departure'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/import:
     post:
@@ -587,6 +587,10 @@ components:
         fenced: {type: boolean, description: Whether the batch before was not saved.}
         shards: {type: array, items: {type: integer}}
         trouble: {type: [string, 'null'], description: Why a shard could not be read.}
+    Departure:
+      type: object
+      properties:
+        fenced: {type: boolean, description: Whether the ticket's batch was not saved. Nodes of earlier releases leave it out.}
     NewTenant:
       type: object
       required: [name]

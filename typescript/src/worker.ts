@@ -59,6 +59,13 @@ export async function work<E extends EventShape>(
   const scope = { stream: guard(options, 'stream', text), all_tenants: options.allTenants };
   const terms = { ...scope, type: typesOf(options), start, limit, patience: guard(options, 'patienceSeconds', count) };
   let ticket: string | undefined;
+  // The handler never sees an empty batch, so it would take that batch's verdict for the one before.
+  let awaitsVerdict = false;
+  const hear = ({ fenced }: { fenced: boolean }) => {
+    const isLost = awaitsVerdict && fenced;
+    awaitsVerdict = false;
+    if (isLost) options.onFenced?.();
+  };
 
   const post = (target: string, more?: Partial<Request>) =>
     cluster.call({
@@ -68,7 +75,11 @@ export async function work<E extends EventShape>(
       repeat: 'after-hanging-up',
       ...more,
     });
-  const leave = async () => ticket && post(`leave${query(scope)}`);
+  const leave = async () => {
+    if (!ticket) return;
+    const { body } = await post(`leave${query(scope)}`);
+    hear(JSON.parse(body as string) as { fenced: boolean });
+  };
   const next = async () => {
     // Joining neither waits nor is cut short, because a worker without a ticket cannot leave.
     const wait = ticket ? WAIT_SECONDS : 0;
@@ -91,10 +102,11 @@ export async function work<E extends EventShape>(
     while (!signal?.aborted) {
       const turn = await next();
       if (!turn) continue;
-      if (turn.fenced) options.onFenced?.();
+      hear(turn);
       if (turn.trouble !== null) options.onTrouble?.(new HawserError('unavailable', turn.trouble));
       if (turn.events.length > 0) await handle(turn.events);
       ticket = turn.ticket;
+      awaitsVerdict = turn.events.length > 0;
     }
   } catch (error) {
     // If this fails too, the others take over after the patience.

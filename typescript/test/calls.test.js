@@ -238,6 +238,21 @@ test('a batch whose handler throws comes again, and one that is handled does not
   assert.deepEqual({ workers, lag }, { workers: [], lag: 0 });
 });
 
+test('a worker that stops hears that its last batch was not saved', async (t) => {
+  const shop = await open(t);
+  await shop.append('last', event(1));
+  for (const replaced of [true, false]) {
+    const stop = new AbortController();
+    const onFenced = t.mock.fn();
+    const handle = async () => {
+      if (replaced) await shop.positions.reset('last', { start: 'beginning' });
+      stop.abort();
+    };
+    await shop.work('last', handle, { stream: 'last', signal: stop.signal, onFenced });
+    assert.equal(onFenced.mock.callCount(), replaced ? 1 : 0);
+  }
+});
+
 test('closing the client, or revoking its key, ends its loops with the cause', async (t) => {
   const { id, key } = JSON.parse(await cluster.hawser('credential', 'create', 'shop', '--json'));
   const endings = {

@@ -139,3 +139,25 @@ test('a follower resumes after the last whole message, and accepts a loss only a
     ['cursor=old&accept_loss=true', 'cursor=c0', 'cursor=c1'],
   );
 });
+
+test('a worker hears no verdict on an empty batch, which it would take for that of the batch before', async (t) => {
+  const stop = new AbortController();
+  const heard = [];
+  const turn =
+    (events, fenced) =>
+    ({ reply }) =>
+      reply(200, { events, ticket: 't', fenced, trouble: null });
+  const { tenant } = await scripted(t, [
+    turn([EVENT], false),
+    turn([], false),
+    turn([{ ...EVENT, id: 'b' }], true),
+    turn([], true),
+    () => stop.abort(),
+    ({ reply }) => reply(200, { fenced: true }),
+  ]);
+  await tenant.work('g', (events) => heard.push(...ids(events)), {
+    signal: stop.signal,
+    onFenced: () => heard.push('fenced'),
+  });
+  assert.deepEqual(heard, ['a', 'b', 'fenced']);
+});

@@ -310,10 +310,8 @@ public final class Worker implements AutoCloseable {
         while (true) {
             Positions.Held held = Feeds.await(positions.read(group.name()));
             if (purpose == Purpose.LEAVE && !held.roster().has(id)) {
-                if (inDoubt) {
-                    saves.catchUp(id, held, done);
-                    inDoubt = false;
-                }
+                saves.catchUp(id, held, done);
+                inDoubt = false;
                 return;
             }
             // One that leaves reads no more, and need not name its types.
@@ -364,7 +362,7 @@ public final class Worker implements AutoCloseable {
             throw refusal(ErrorCode.UNAVAILABLE, "a shard that this worker has read does not answer, so it has"
                     + " neither saved nor left");
         }
-        boolean moves = sound && (closed || !saves.isOvertaken(id, roster));
+        boolean moves = sound && !saves.isOvertaken(id, roster);
         saved.catchUp(done, slot -> moves && owns(slot));
         // Or workers that each read a little and leave would all begin with the same shard.
         saved.turnTo(done.turn(), done.pagesInTurn());

@@ -230,6 +230,33 @@ class TicketTest extends GroupFixture {
         assertFalse(step(GROUP, holding).fenced);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacedWorkerThatLeavesHearsWhetherItsBatchWasSaved(boolean arrived) {
+        appendEverywhere();
+        Step holding = step(GROUP, null);
+        if (arrived) {
+            step(GROUP, holding);
+        }
+        Positions positions = feeds.positions("acme");
+        positions.reset("mailer", positions.load("mailer").cursor());
+        assertEquals(arrived, leave(holding));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavingSavesAllOfABatchOrNoneAndSaysSoEachTime(boolean overtaken) {
+        Step joined = step(GROUP, null);
+        shards.range.shards().forEach(shard -> appended.addAll(shards.append("acme", shards.streamOn(shard), 1)));
+        Step holding = step(GROUP, joined);
+        step(GROUP, null);
+        if (overtaken) {
+            step(GROUP, joined);
+        }
+        assertEquals(List.of(!overtaken, !overtaken), List.of(leave(holding), leave(holding)));
+        assertEquals(overtaken ? appended : Set.of(), Set.copyOf(unsaved(GROUP)));
+    }
+
     /** The late try writes too, since it hands shards to a newcomer. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -317,6 +344,12 @@ class TicketTest extends GroupFixture {
 
     private ErrorCode refusal(Group group, Step last) {
         return assertThrows(HawserException.class, () -> step(group, last)).code();
+    }
+
+    private boolean leave(Step last) {
+        Worker worker = feeds.worker(GROUP, () -> now).resume(last.ticket);
+        worker.close();
+        return worker.save();
     }
 
     private Step step(Group group, Step last) {

@@ -83,7 +83,8 @@ final class GroupEndpoints {
     CompletableFuture<Response> leave(HttpCall call) {
         return as(call, () -> true, worker -> {
             worker.close();
-            return Response.json(200, JsonWriting.object(16, json -> {}));
+            boolean kept = worker.save();
+            return Response.json(200, JsonWriting.object(16, json -> json.writeBooleanField("fenced", !kept)));
         });
     }
 
