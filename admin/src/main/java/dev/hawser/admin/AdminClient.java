@@ -13,6 +13,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
@@ -45,6 +46,7 @@ public final class AdminClient {
     public static final String ORDER = "order";
     public static final String OUTCOME = "outcome";
     public static final String VOUCH = "vouch";
+    public static final String LOST_DISKS = "lost-disks";
     public static final String ANNOUNCE = "announce";
     public static final String TENANT_STATES = "tenant-states";
     /** Only the release before asks this. */
@@ -291,6 +293,12 @@ public final class AdminClient {
         WireWriter out = new WireWriter();
         vouch.write(out);
         return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
+    }
+
+    public CompletableFuture<Answers<byte[]>> declareLost(Collection<Integer> nodes, List<LostDisk> statements) {
+        HawserClient brief = patientFor(nodes);
+        byte[] body = new WireWriter().list(statements, LostDisk::write).toBytes();
+        return Answers.of(nodes, node -> brief.callAsync(node, LOST_DISKS, body));
     }
 
     /** Has each node give up what its bundle knows of the directory past this position, and perhaps its copy, and restart. */

@@ -155,6 +155,31 @@ public final class ClusterStatus {
         return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();
     }
 
+    /** One node's word is enough, since the others' disks may be empty or old, and each checks the level for itself. */
+    public boolean mayLoseMembers() {
+        return reports.values().stream().anyMatch(report -> report.version().level() >= Build.FOURTH_LEVEL);
+    }
+
+    /** Whether the node neither answers nor is heard by its peers. */
+    public boolean isGone(int node) {
+        return !reports.containsKey(node) && !isHeardByPeers(node);
+    }
+
+    /** The shard's silent voters, if {@code node lost} for them is all that it needs to elect a leader; otherwise none. */
+    public List<Integer> couldGoOnWithout(ShardStatus shard) {
+        List<Integer> gone = shard.voters().stream().filter(node -> !shard.replicas().containsKey(node)).toList();
+        boolean enoughCopies = shard.electorates().stream().allMatch(voters -> voters.stream()
+                .filter(node -> !gone.contains(node) && !shard.hasLostData(node))
+                .count() >= Shards.majority(voters.size()));
+        boolean lacksWitness = shard.configuration().hasFewVoters(topology().replicas())
+                && shard.placement().hosts().stream()
+                        .anyMatch(node -> silent.containsKey(node) && !gone.contains(node));
+        boolean suffices = enoughCopies && !lacksWitness && gone.stream().allMatch(this::isGone)
+                && mayLoseMembers()
+                && Outage.Copies.of(this, shard) == Outage.Copies.USABLE;
+        return suffices ? gone : List.of();
+    }
+
     /** What a node that answered says of recoveries. */
     public NodeHistories histories(int node) {
         NodeStatus report = reports.get(node);

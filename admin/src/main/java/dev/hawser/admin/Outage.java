@@ -20,10 +20,11 @@ import java.util.stream.Stream;
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
  * @param silentFormer nodes that did not answer, and may have kept the copy that a majority has lost
  * @param toName the nodes whose loss a recovery must be told to accept
+ * @param dispensable the nodes for which {@code node lost} would be enough
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking, List<Integer> full, int silentLeader, List<Integer> silentFormer, Copies copies,
-        List<Integer> toName) {
+        List<Integer> toName, List<Integer> dispensable) {
     /** What the logs of the members that answered are worth. */
     enum Copies {
         USABLE(""),
@@ -63,7 +64,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
                     List.of(), 0, silentFormer(status, shard), copies,
-                    toName(status, shard, copies));
+                    toName(status, shard, copies), status.couldGoOnWithout(shard));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -107,7 +108,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
                 tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), Copies.USABLE,
-                List.of());
+                List.of(), List.of());
     }
 
     String cause() {
@@ -164,9 +165,13 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                             + " one that is far behind may have to read its log back from the archive first."
                     : "An election should end this in seconds. If it does not, check the network between the members.";
         }
-        String otherwise = missing.isEmpty() ? "If" : "Failing that, and if";
+        String declare = dispensable.isEmpty()
+                ? ""
+                : "If the data on " + Names.nodes(dispensable) + " is gone for good, run `hawser node lost "
+                        + Names.arguments(dispensable) + "`. ";
+        String otherwise = missing.isEmpty() && dispensable.isEmpty() ? "If" : "Failing that, and if";
         if (unverified.size() >= lacking) {
-            return start + otherwise + " no disk of " + Names.nodes(unverified)
+            return start + declare + otherwise + " no disk of " + Names.nodes(unverified)
                     + " was restored from a copy, run `hawser node vouch " + Names.arguments(unverified) + "`.";
         }
         if (unverified.size() + lostData.size() >= lacking) {

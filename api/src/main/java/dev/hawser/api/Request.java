@@ -177,7 +177,7 @@ public sealed interface Request {
                 "recovery-directory", "recovery-directory-lacks", RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
-                "vouch", "peer-hints", "bundle-memory",
+                "vouch", "lost-disks", "peer-hints", "bundle-memory",
                 "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
                 "recovery-directory-lacks", "recovery-accept-loss", "recovery-halt", "recovery-found");
 

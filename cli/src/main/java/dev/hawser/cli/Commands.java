@@ -18,6 +18,7 @@ import dev.hawser.cli.admin.KeysSplit;
 import dev.hawser.cli.admin.NodeAdd;
 import dev.hawser.cli.admin.NodeAddress;
 import dev.hawser.cli.admin.NodeDrain;
+import dev.hawser.cli.admin.NodeLost;
 import dev.hawser.cli.admin.NodeRemove;
 import dev.hawser.cli.admin.NodeRestore;
 import dev.hawser.cli.admin.NodeSafeToStop;
@@ -117,6 +118,7 @@ public final class Commands {
         routes.add(new Route("node drain", NodeDrain.class));
         routes.add(new Route("node remove", NodeRemove.class));
         routes.add(new Route("node restore", NodeRestore.class));
+        routes.add(new Route("node lost", NodeLost.class));
         routes.add(new Route("node vouch", NodeVouch.class));
         routes.add(new Route("node safe-to-stop", NodeSafeToStop.class));
         routes.add(new Route("keys rotate", KeysRotate.class));

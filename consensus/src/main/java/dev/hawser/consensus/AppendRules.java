@@ -122,10 +122,11 @@ final class AppendRules {
         }).toList());
     }
 
-    /** The configuration of a term's first entry: the incarnations that elected the leader take their seats. */
-    static Configuration opening(Configuration configuration, List<Vote> votes) {
+    /** The configuration of a term's first entry: the incarnations that elected the leader take their seats, and lost members leave theirs. */
+    static Configuration opening(Configuration configuration, ElectionCertificate proof) {
         Map<Integer, Long> incarnationIds = new HashMap<>();
-        votes.forEach(vote -> incarnationIds.put(vote.seal().node(), vote.incarnation().incarnationId()));
+        proof.votes().forEach(vote -> incarnationIds.put(vote.seal().node(), vote.incarnation().incarnationId()));
+        proof.lost().forEach(lost -> incarnationIds.put(lost.node(), 0L));
         return configuration.withMembers(configuration.members().stream()
                 .map(member -> new Configuration.Member(member.node(),
                         incarnationIds.getOrDefault(member.node(), member.incarnationId()), member.keyFloor()))
@@ -138,11 +139,11 @@ final class AppendRules {
         if (!proof.ballot().last().equals(before)) {
             return Rejection.BROKEN_CHAIN;
         }
-        List<Vote> electing = new Quorum(configuration).electing(proof.votes(), null);
+        List<Vote> electing = new Quorum(configuration, proof.lost()).electing(proof.votes(), null);
         if (!proof.ballot().electorate().equals(configuration.electorate()) || electing == null) {
             return Rejection.NO_QUORUM;
         }
-        return controlEntry.configuration().equals(opening(configuration, proof.votes()))
+        return controlEntry.configuration().equals(opening(configuration, proof))
                 ? null
                 : Rejection.UNORDERED_ROSTER;
     }

@@ -5,6 +5,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.wire.WireReader;
@@ -54,11 +55,13 @@ final class Candidate {
             return;
         }
         votes.put(vote.seal().node(), vote);
-        List<Vote> electing = replica.electionQuorum().electing(votes.values(), host.peers());
+        List<LostDisk> lost = replica.lostMembers.inForce().stream().filter(each -> !votes.containsKey(each.node()))
+                .toList();
+        List<Vote> electing = new Quorum(replica.electors(), lost).electing(votes.values(), host.peers());
         if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
         }
-        ElectionCertificate proof = new ElectionCertificate(ballot, electing);
+        ElectionCertificate proof = new ElectionCertificate(ballot, electing, lost);
         if (ballot.preVote()) {
             // Not before, since a heartbeat can overtake the resignation that names this replica.
             cause = follower.electionTimer.cause();
@@ -134,6 +137,6 @@ final class Candidate {
 
     private void voteForSelf() {
         Ballot voted = ballot;
-        Voter.sign(replica, voted, replica.incarnation(), vote -> count(voted, vote));
+        Voter.sign(replica, voted, replica.incarnationState().voiceFor(voted), vote -> count(voted, vote));
     }
 }

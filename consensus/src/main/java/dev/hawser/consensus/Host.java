@@ -69,6 +69,9 @@ public interface Host {
     /** Whether the cluster is below level 4, so that a peer may still take a term from its clock. */
     boolean peersMayLeap();
 
+    /** Whether the cluster has reached level 4, from which a shard may have {@link LostMembers}. */
+    boolean mayLoseMembers();
+
     /** False for a restarted replica while the archive has, or may have, more than its log. */
     boolean mayGoOnFrom(Replica replica);
 

@@ -58,11 +58,19 @@ final class IncarnationState {
         return seatless ? Incarnation.SEATLESS : incarnation;
     }
 
-    /** The voice for a vote. A vouch counts at once for a log that has reached the fence. */
+    /**
+     * The voice for a vote. A vouch counts at once for a log that has reached the fence. For a log that has not, this replica is
+     * no better a witness than an empty disk: the entry that it stood aside for may have seated a lost member again.
+     */
     Incarnation voiceFor(Ballot ballot) {
-        return vouchWaits && ballot.last().term() >= replica.hardState().fence()
-                ? new Incarnation(incarnation.incarnationId(), RecoveryStatus.VOUCHED)
-                : incarnation;
+        if (ballot.last().term() < replica.hardState().fence()) {
+            // This node may have yet to learn of the level.
+            ElectionCertificate proof = replica.hardState().proof();
+            return host.mayLoseMembers() || (proof != null && !proof.lost().isEmpty())
+                    ? new Incarnation(incarnation.incarnationId(), RecoveryStatus.EMPTY)
+                    : incarnation;
+        }
+        return vouchWaits ? new Incarnation(incarnation.incarnationId(), RecoveryStatus.VOUCHED) : incarnation;
     }
 
     /**

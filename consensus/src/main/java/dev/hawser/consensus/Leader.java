@@ -105,15 +105,17 @@ final class Leader implements Role {
             boolean opening = head.term() < replica.term();
             Configuration configuration = opening
                     ? AppendRules.opening(AppendRules.electors(log.configuration(), proof.ballot(), host.membership()),
-                            proof.votes())
+                            proof)
                     : schedule.next();
-            boolean changes = opening || !configuration.equals(log.configuration());
+            ElectionCertificate shown = opening ? proof : proof.withLost(replica.lostMembers.inForce());
+            boolean changes = opening || !configuration.equals(log.configuration())
+                    || !LostMembers.onRecord(log).containsAll(shown.lost());
             if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
                 if (head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
                 }
-                seal(next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
+                seal(next(new ControlEntry(configuration, host.membership().version(), shown, archived)));
             }
         }
     }
@@ -251,7 +253,7 @@ final class Leader implements Role {
         }
     }
 
-    private void reviewConfiguration() {
+    void reviewConfiguration() {
         configurationDue = true;
         replica.flushSoon();
     }

@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.Collection;
@@ -17,18 +18,20 @@ import org.jspecify.annotations.Nullable;
  * The one rule for enough voices, used for commits, elections, reads and a leader's own check. Either a majority of
  * the voters are recovered or vouched for, or every voter is present and only a minority have lost their disks. During a
  * joint change each set must satisfy the same one of these by itself. For a term's first entry a minority may be present
- * without holding it: see {@link PassOver}.
+ * without holding it: see {@link PassOver}. Each of the {@link LostMembers} is always present, and has lost its disk.
  */
 final class Quorum {
     private final Configuration configuration;
     /** Sets of members, as bits in the order of the configuration's list. */
     private final int voters;
     private final int incoming;
+    private final int lost;
 
-    Quorum(Configuration configuration) {
+    Quorum(Configuration configuration, List<LostDisk> lostMembers) {
         this.configuration = configuration;
         voters = seatsOf(configuration.voters());
         incoming = configuration.joint() ? seatsOf(configuration.incoming()) : voters;
+        lost = seatsOf(lostMembers.stream().map(LostDisk::node).toList());
     }
 
     /** Whether a voice counts towards a majority. {@code peers} may be null to accept a vouch that is on record. */
@@ -89,7 +92,7 @@ final class Quorum {
 
     /** The rule itself, for sets of seats. */
     boolean isMet(int counted, int present, int lostData) {
-        return isMajority(counted) || (isEveryone(present) && isMajority(~lostData));
+        return isMajority(counted) || (isEveryone(present) && isMajority(~(lostData | lost)));
     }
 
     /**
@@ -104,6 +107,11 @@ final class Quorum {
         return isMajority(seats(member -> nodes.test(member.node())));
     }
 
+    boolean hasLostMembers() {
+        return lost != 0;
+    }
+
+    /** Whether these are all the voters but the lost ones. */
     boolean isEveryone(IntPredicate nodes) {
         return isEveryone(seats(member -> nodes.test(member.node())));
     }
@@ -114,7 +122,7 @@ final class Quorum {
     }
 
     private boolean isEveryone(int seats) {
-        return ((voters | incoming) & ~seats) == 0;
+        return ((voters | incoming) & ~(seats | lost)) == 0;
     }
 
     private int seatsOfVotes(List<Vote> votes) {

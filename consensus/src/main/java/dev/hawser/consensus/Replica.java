@@ -37,6 +37,7 @@ public final class Replica {
     final Host host;
     final Observer observer;
     final RaftLog log;
+    final LostMembers lostMembers;
 
     private final IncarnationState incarnationState;
     private HardState hardState;
@@ -81,6 +82,7 @@ public final class Replica {
         this.host = host;
         this.observer = observer;
         this.log = log;
+        lostMembers = new LostMembers(this);
         hardState = Terms.recover(saved, log);
         term = hardState.term();
         incarnationState = new IncarnationState(this, incarnationId, saved.equals(HardState.FOUNDING));
@@ -394,6 +396,7 @@ public final class Replica {
     /** Runs the timers, and returns whether they need to run again soon. */
     public boolean tick() {
         log.tick();
+        lostMembers.forgetEnded();
         incarnationState.review();
         if (reads != null) {
             reads.tick();
@@ -516,7 +519,7 @@ public final class Replica {
     }
 
     Quorum electionQuorum() {
-        return isSuperseded() ? new Quorum(electors()) : quorum();
+        return new Quorum(electors(), lostMembers.inForce());
     }
 
     public int shard() {

@@ -10,11 +10,14 @@ import java.util.function.IntPredicate;
  * Searches every order of elections, restarts, vouches and copying in one small shard. A log has only entries that seat
  * incarnations. A bad disk is a second process with an old or empty disk, while the first goes on, which covers a disk that
  * is replaced. Any message may be late or lost, and a replica acks all that it could.
+ *
+ * <p>The last nodes may be declared lost, truly or not, and may come back. Each takes the place of one bad disk until it has
+ * recovered under a new id.
  */
 final class RestartModel {
-    /** What standing aside requires. A search can leave any of them out. */
+    /** What standing aside and going on without a lost member require. A search can leave any of them out. */
     enum Rule {
-        ONLY_IF_NOT_COUNTING, FENCE_DELAYS_RECOVERY, FENCE_LIMITS_VOUCH, FENCE_LIMITS_VOUCHED_VOTE, FENCE_IS_DURABLE, MAJORITY_HOLDS, EVERYONE_ANSWERS, FIRST_ENTRY_ONLY
+        ONLY_IF_NOT_COUNTING, FENCE_DELAYS_RECOVERY, FENCE_LIMITS_VOUCH, FENCE_LIMITS_VOUCHED_VOTE, FENCE_IS_DURABLE, MAJORITY_HOLDS, EVERYONE_ANSWERS, FIRST_ENTRY_ONLY, FENCED_VOTE_IS_EMPTY, LOSS_ENDS_WITH_A_NEW_SEAT
     }
 
     /**
@@ -22,10 +25,11 @@ final class RestartModel {
      *
      * @param blackout whether the search begins just after every member has restarted
      */
-    record Bounds(int nodes, boolean blackout, int badDisks, int elections, int restarts, int reseats, int vouches) {}
+    record Bounds(int nodes, boolean blackout, int badDisks, int elections, int restarts, int reseats, int vouches,
+            int lost) {}
 
-    /** {@code passedOver} is whether any commit rested on a member that stood aside. */
-    record Result(long states, boolean passedOver, boolean safe) {}
+    /** Besides the verdict: whether any commit rested on a member that stood aside, and whether any did on one's loss. */
+    record Result(long states, boolean passedOver, boolean wentWithout, boolean safe) {}
 
     private static final int EMPTY = 0;
     private static final int UNVERIFIED = 1;
@@ -40,7 +44,9 @@ final class RestartModel {
     private static final int BALLOTS = 4;
     private static final int ENTRIES = 5;
     private static final int BAD_NODES = 6;
-    private static final int HEAD_WORDS = 7;
+    /** The set of ids that nodes had used when they were declared lost. */
+    private static final int LOST_IDS = 7;
+    private static final int HEAD_WORDS = 8;
 
     // A process. Its id is 0 if it does not exist, and its log is the number of its last entry, or -1.
     private static final int NODE = 0;
@@ -67,6 +73,8 @@ final class RestartModel {
     private static final int SEATS = 7;
     /** In place of the acks, once they are enough. */
     private static final int COMMITTED = -1;
+    /** The set that has only the id of a vacant seat, which records its member's loss. */
+    private static final int VACANT = 1;
 
     private final Bounds bounds;
     private final Set<Rule> rules;
@@ -77,6 +85,7 @@ final class RestartModel {
     private long[] seen = new long[1 << 16];
     private long states;
     private boolean passedOver;
+    private boolean wentWithout;
     private boolean safe = true;
 
     private RestartModel(Bounds bounds, Set<Rule> rules) {
@@ -93,7 +102,7 @@ final class RestartModel {
         while (model.safe && !model.open.isEmpty()) {
             model.expand(model.open.pop());
         }
-        return new Result(model.states, model.passedOver, model.safe);
+        return new Result(model.states, model.passedOver, model.wentWithout, model.safe);
     }
 
     private int process(int number) {
@@ -132,10 +141,15 @@ final class RestartModel {
     }
 
     private void expand(int[] s) {
-        for (int number = 0; number < processes; number++) {
+        int returned = nodesWith(s, p -> s[p + STATUS] == RECOVERED && (s[LOST_IDS] >> s[p + ID] & 1) == 0)
+                & nodesOf(s, s[LOST_IDS]);
+        // A copy of a disk may be made at any time, but is started only while the bad disks stay a minority.
+        int started = Math.min(processes, nodes + nodes / 2 - bounds.lost + Integer.bitCount(returned));
+        for (int number = 0; number < started; number++) {
             int p = process(number);
             if (s[p + ID] != 0) {
                 disturb(s, p);
+                lose(s, p);
                 elect(s, p);
                 follow(s, p);
             }
@@ -162,10 +176,44 @@ final class RestartModel {
                 reach(t);
             }
         }
-        if (s[VOUCHES] > 0 && s[p + STATUS] == UNVERIFIED && s[p + VOUCH_WAITS] == 0 && node >= bounds.badDisks) {
+        if (s[VOUCHES] > 0 && s[p + STATUS] == UNVERIFIED && s[p + VOUCH_WAITS] == 0 && node >= bounds.badDisks
+                && node < nodes - bounds.lost) {
             int[] t = spend(s, VOUCHES);
             t[p + VOUCH_WAITS] = 1;
             reach(t);
+        }
+    }
+
+    private void lose(int[] s, int p) {
+        int node = s[p + NODE];
+        if (node >= nodes - bounds.lost && (nodesOf(s, s[LOST_IDS]) >> node & 1) == 0) {
+            int[] mistaken = s.clone();
+            mistaken[LOST_IDS] |= (2 << s[p + ID]) - (2 << (node * IDS_PER_PROCESS));
+            int[] emptied = mistaken.clone();
+            System.arraycopy(new int[]{node, s[p + ID], EMPTY, 0, 0, -1, 0, 0, 0}, 0, emptied, p, PROCESS_WORDS);
+            startOver(emptied, p);
+            reach(mistaken);
+            reach(emptied);
+        }
+        int unrecorded = s[p + LEADS] == 1 && s[RESEATS] > 0 ? lostFor(s, p) & ~seated(s, s[p + LOG], VACANT) : 0;
+        if (unrecorded != 0) {
+            int[] t = spend(s, RESEATS);
+            vacate(t, append(t, p, s[p + LOG]), unrecorded);
+            take(t, p, t[ENTRIES] - 1);
+            reach(t);
+        }
+    }
+
+    /** The members that a process may go on without. Every process has the operator's word, and never forgets it. */
+    private int lostFor(int[] s, int p) {
+        return ~(1 << s[p + NODE]) & (rules.contains(Rule.LOSS_ENDS_WITH_A_NEW_SEAT)
+                ? seated(s, s[p + LOG], s[LOST_IDS] | VACANT)
+                : nodesOf(s, s[LOST_IDS]));
+    }
+
+    private void vacate(int[] s, int e, int lost) {
+        for (int node = 0; node < nodes; node++) {
+            s[e + SEATS + node] = (lost >> node & 1) == 1 ? 0 : s[e + SEATS + node];
         }
     }
 
@@ -220,16 +268,20 @@ final class RestartModel {
         int node = s[p + NODE];
         boolean vouched = s[p + VOUCH_WAITS] == 1
                 && (termOf(s, s[b + PARENT]) >= s[p + FENCE] || !rules.contains(Rule.FENCE_LIMITS_VOUCHED_VOTE));
+        boolean empty = s[p + STATUS] == EMPTY
+                || (termOf(s, s[b + PARENT]) < s[p + FENCE] && rules.contains(Rule.FENCED_VOTE_IS_EMPTY));
         s[b + PRESENT] |= 1 << node;
         s[b + SURE] = (s[b + SURE] & ~(1 << node)) | (vouched || counts(s, p, s[b + PARENT]) ? 1 << node : 0);
-        s[b + LOST_DATA] = (s[b + LOST_DATA] & ~(1 << node)) | (s[p + STATUS] == EMPTY ? 1 << node : 0);
+        s[b + LOST_DATA] = (s[b + LOST_DATA] & ~(1 << node)) | (empty ? 1 << node : 0);
         s[b + SEATS + node] = s[p + ID];
     }
 
     private void win(int[] s, int p, int b) {
+        int lost = lostFor(s, p) & ~s[b + PRESENT];
+        boolean all = (s[b + PRESENT] | lost) == everyone;
         int electing = isMajority(s[b + SURE])
                 ? s[b + SURE]
-                : s[b + PRESENT] == everyone && isMajority(~s[b + LOST_DATA]) ? everyone : 0;
+                : all && isMajority(s[b + PRESENT] & ~s[b + LOST_DATA]) ? s[b + PRESENT] : 0;
         if (electing != 0) {
             int[] t = s.clone();
             int e = append(t, p, s[b + PARENT]);
@@ -238,6 +290,7 @@ final class RestartModel {
                     t[e + SEATS + node] = s[b + SEATS + node];
                 }
             }
+            vacate(t, e, lost);
             t[p + LEADS] = 1;
             Arrays.fill(t, b, b + SEATS + nodes, 0);
             take(t, p, t[ENTRIES] - 1);
@@ -386,14 +439,16 @@ final class RestartModel {
             }
             int held = seated(s, newest, s[at + PRESENT]);
             int aside = seated(s, newest, s[entry(first) + ASIDE]);
-            boolean fewLostData = isMajority(~seated(s, newest, s[at + LOST_DATA]));
+            int lost = seated(s, newest, VACANT);
+            boolean fewLostData = isMajority(~(seated(s, newest, s[at + LOST_DATA]) | lost));
             if (isMajority(seated(s, newest, s[at + SURE]) | nodesOf(s, s[at + VOUCHED_ACKS]))
                     || (held == everyone && fewLostData)) {
                 return true;
             }
-            if (fewLostData && aside != 0 && ((held | aside) == everyone || !rules.contains(Rule.EVERYONE_ANSWERS))
-                    && (isMajority(held) || !rules.contains(Rule.MAJORITY_HOLDS))) {
-                passedOver = true;
+            boolean all = (held | aside | lost) == everyone || (aside != 0 && !rules.contains(Rule.EVERYONE_ANSWERS));
+            if (fewLostData && all && (isMajority(held) || !rules.contains(Rule.MAJORITY_HOLDS))) {
+                passedOver |= aside != 0;
+                wentWithout |= lost != 0;
                 return true;
             }
         }

@@ -51,6 +51,7 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
@@ -257,6 +258,11 @@ public final class Engine {
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
     public CompletableFuture<Reply> vouch(Vouch vouch) {
         return onLoop(() -> vouching.apply(vouch));
+    }
+
+    /** Hands an operator's statements to the replicas that share a shard with those nodes. */
+    public CompletableFuture<Reply> declareLost(List<LostDisk> statements) {
+        return onLoop(() -> vouching.apply(statements));
     }
 
     /** Takes one step of a recovery, and gives its result once what it stored is durable. */

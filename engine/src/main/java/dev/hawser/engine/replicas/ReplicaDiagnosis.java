@@ -39,7 +39,7 @@ public final class ReplicaDiagnosis {
         if (!missing.isEmpty() && recoveryStatus != RecoveryStatus.RECOVERED) {
             return name + " waits for " + missing + ", because members that restarted cannot tell whether their "
                     + "disks are current. Start it; or, if no disk was restored from a copy, run `hawser node vouch N`"
-                    + " for each running member";
+                    + " for each running member. `hawser status` says if `hawser node lost` would do";
         }
         if (recoveryStatus == RecoveryStatus.EMPTY) {
             return name + " has no leader, and this node has lost its copy. If a majority has, the shard stays down "

@@ -260,6 +260,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean mayLoseMembers() {
+        return loop.directory.level() >= Build.FOURTH_LEVEL;
+    }
+
+    @Override
     public boolean mayGoOnFrom(Replica replica) {
         return archiveAllows.test(replica);
     }

@@ -2,17 +2,20 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.consensus.LostMembers;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
-/** Takes an operator's statement that this boot's disk was not restored, and shows it to peers. */
+/** Takes an operator's statements about disks: that this boot's was not restored, which it shows to peers, or that a peer's is gone. */
 public final class Vouching {
     private final Loop loop;
     private final Flusher flusher;
@@ -48,6 +51,23 @@ public final class Vouching {
             changed += !shard.isHalted() && shard.replica.vouch(vouch) ? 1 : 0;
         }
         return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
+    }
+
+    public Reply apply(List<LostDisk> statements) {
+        if (!shards.host.mayLoseMembers()) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node's copy of the directory is below level 4");
+        }
+        if (statements.stream()
+                .anyMatch(lost -> lost.authority() < loop.directory.authorityFloor() || proofs.check(lost) != null)) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, "the statement is not the current authority's");
+        }
+        for (LostDisk lost : statements) {
+            shards.all().stream().filter(shard -> loop.directory.hosts(shard.id, lost.node()) && !shard.isHalted())
+                    .forEach(shard -> LostMembers.declare(shard.replica, lost));
+            loop.platform.log("an operator has declared that the disk of node " + lost.node() + " is lost");
+        }
+        shards.timers.markAllDue();
+        return new Reply.Result(new byte[0]);
     }
 
     /** A peer may have missed it, and counts this node's votes only once it has seen it. */

@@ -38,6 +38,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -114,6 +115,8 @@ public final class AdminOperations {
                 (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
         operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH, (_, call) -> admin.flushArchive(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
+        // An earlier statement can be read from a log, so its signature does not show that it is meant now.
+        operations.registerForAuthority(AdminClient.LOST_DISKS, (_, call) -> admin.declareLost(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANT_STATES,
                 operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).write(out))), PROVISIONER);
@@ -333,6 +336,11 @@ public final class AdminOperations {
     private Reply announce(byte[] body) {
         node.alarms().log(WireReader.whole(body, in -> "operator " + in.string() + " asks to " + in.string()));
         return new Reply.Result(new byte[0]);
+    }
+
+    private Reply declareLost(byte[] body) throws InterruptedException, ExecutionException {
+        int nodes = engine.directory().topology().nodes().size();
+        return engine.declareLost(WireReader.leading(body, in -> in.list(nodes, LostDisk::read))).get();
     }
 
     private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {

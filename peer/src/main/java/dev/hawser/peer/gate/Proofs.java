@@ -12,12 +12,16 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Proofs {
     private final Membership membership;
     private final SealChecker seals;
+    /** By node, the last statement that held. Every shard of that node repeats it. */
+    private final Map<Integer, LostDisk> checkedLosses = new ConcurrentHashMap<>();
 
     public Proofs(Membership membership) {
         this(membership, SealChecker.FEW_SIGNATURES);
@@ -77,7 +83,18 @@ public final class Proofs {
                 return rejection;
             }
         }
-        return null;
+        return proof.lost().stream().map(this::check).filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
+    /** It outlives the authority that signed it. */
+    public @Nullable Rejection check(LostDisk lost) {
+        Rejection rejection = lost.equals(checkedLosses.get(lost.node()))
+                ? null
+                : checkAuthority(lost.authority(), lost.digest(membership.cluster()), lost.signature());
+        if (rejection == null) {
+            checkedLosses.put(lost.node(), lost);
+        }
+        return rejection;
     }
 
     /** A checkpoint is made on demand, so it must come from the members and keys in force now. */

@@ -52,6 +52,7 @@ public enum Domain {
     ERA_ROOT("hw3.era-root"),
     PRESENCE("hw3.presence"),
     RECOVERY("hw4.recovery"),
+    LOST_DISK("hw4.lost-disk"),
     CHECKED("hw1.checked");
     // @formatter:on
 

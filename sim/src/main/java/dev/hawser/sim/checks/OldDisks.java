@@ -65,7 +65,7 @@ final class OldDisks extends Check {
         }
     }
 
-    /** A term is won by a majority that is recovered or vouched for, or else by everyone. */
+    /** A term is won by a majority that is recovered or vouched for, or else by everyone who has not been declared lost. */
     @Override
     public void made(History.Fact fact) {
         if (!(fact.entry.body() instanceof ControlEntry controlEntry)
@@ -84,6 +84,7 @@ final class OldDisks extends Check {
             }
             return;
         }
+        controlEntry.proof().lost().forEach(lost -> incarnations.put(lost.node(), Incarnation.SEATLESS));
         require(configuration.members().stream()
                 .allMatch(seat -> !configuration.isVoter(seat.node()) || incarnations.containsKey(seat.node()))
                 && isMajority(configuration,
@@ -91,7 +92,9 @@ final class OldDisks extends Check {
                                 .recoveryStatus() != RecoveryStatus.EMPTY),
                 () -> fact + " opens a term on the votes of " + incarnations);
         if (fact.before != null) {
-            world.reach(Landmark.ALL_MEMBER_ELECTION, fact.maker);
+            world.reach(controlEntry.proof().lost().isEmpty()
+                    ? Landmark.ALL_MEMBER_ELECTION
+                    : Landmark.ELECTION_WITHOUT_LOST, fact.maker);
         }
     }
 

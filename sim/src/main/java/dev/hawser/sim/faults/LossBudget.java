@@ -6,16 +6,19 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Keeps faults within the promise: only a minority of any shard's members may at once have lost their disks, have a
- * twin, or have been removed.
+ * twin, or have been removed or declared lost.
  */
 final class LossBudget {
     private final World world;
     private final Set<Integer> removing = new TreeSet<>();
+    /** Processes that were running when their nodes were declared lost. */
+    private final Set<Boot> writtenOff = new HashSet<>();
     /** No shard has had, or has been ordered to have, fewer members than this. */
     private int fewestMembers;
 
@@ -35,6 +38,13 @@ final class LossBudget {
         boolean allowed = 2 * lost().size() < members;
         fewestMembers = allowed ? Math.min(fewestMembers, members) : fewestMembers;
         return allowed;
+    }
+
+    void markDeclaredLost(Machine machine) {
+        machine.markBehind();
+        if (machine.boot() != null) {
+            writtenOff.add(machine.boot());
+        }
     }
 
     void markRemoved(Machine machine) {
@@ -67,7 +77,7 @@ final class LossBudget {
         machine.reviewRot();
         Boot boot = machine.boot();
         Directory directory = world.history.directory();
-        if (!machine.isIntact() && boot != null && boot.store().isIdle()
+        if (!machine.isIntact() && boot != null && !writtenOff.contains(boot) && boot.store().isIdle()
                 && world.machines().stream().filter(other -> other.node == machine.node).count() == 1
                 && boot.engine().directory().version() == directory.version()
                 && directory.hostedShards(machine.node).stream().map(boot.engine()::replica)

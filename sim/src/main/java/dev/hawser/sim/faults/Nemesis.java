@@ -163,6 +163,7 @@ public final class Nemesis implements Watcher {
                 cureLater(() -> restart(machine));
             }
             case VOUCH -> vouchForIntactDisks();
+            case LOST_NODE -> loseNodes(with(machine, dice.among(1, 1, 2)));
             case REVOKE_KEY -> {
                 if (!budget.isRemoved(machine)) {
                     operator.revokeKey(machine);
@@ -223,6 +224,35 @@ public final class Nemesis implements Watcher {
                 case BAD_SECTOR -> harmSectors(machine);
                 default -> startTwin(machine);
             }
+        }
+    }
+
+    /** Nodes go, often as others restart, and are declared lost. The operator may be wrong, and they all come back. */
+    private void loseNodes(List<Machine> gone) {
+        long away = dice.nextLong(2 * SECOND, 7 * SECOND);
+        for (Machine machine : gone) {
+            if (dice.oneIn(4)) {
+                network.partition(List.of(machine),
+                        world.machines().stream().filter(each -> !each.equals(machine)).toList());
+                cureAfter(away, network::heal);
+            } else {
+                machine.cutPower();
+                if (dice.oneIn(2) && budget.mayLose(machine)) {
+                    machine.wipe();
+                }
+                cureAfter(away, () -> startIfPresent(machine));
+            }
+            dice.longs(3, 0, away).forEach(at -> world.scheduler.after(at, () -> declareLost(machine)));
+        }
+        dice.shuffled(world.machines()).stream().filter(each -> !gone.contains(each))
+                .limit(dice.among(0, 1, 2, world.machines().size())).forEach(this::restart);
+    }
+
+    private void declareLost(Machine machine) {
+        if (active && world.machines().contains(machine) && budget.mayLose(machine)) {
+            world.machines().stream().filter(each -> each.node == machine.node).forEach(budget::markDeclaredLost);
+            network.running().stream().filter(boot -> !boot.isPaused() && !dice.oneIn(8))
+                    .forEach(boot -> operator.declareLost(machine.node, boot));
         }
     }
 
@@ -297,8 +327,12 @@ public final class Nemesis implements Watcher {
     }
 
     private void cureLater(Runnable cure) {
+        cureAfter(dice.spread(dice.oneIn(3) ? MILLI : 200 * MILLI, longestFault), cure);
+    }
+
+    private void cureAfter(long nanos, Runnable cure) {
         cures.add(cure);
-        world.scheduler.after(dice.spread(dice.oneIn(3) ? MILLI : 200 * MILLI, longestFault), () -> {
+        world.scheduler.after(nanos, () -> {
             if (cures.remove(cure)) {
                 cure.run();
             }

@@ -20,6 +20,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
@@ -177,6 +178,13 @@ public final class Operator {
                 boot.engine().boot(), dice.nextLong(), false);
         boot.engine().vouch(vouch);
         return vouch;
+    }
+
+    public void declareLost(int node, Boot at) {
+        world.trace(() -> "operator: tells " + at + " that node " + node + " is lost");
+        int authority = at.engine().directory().topology().authorities().size() - 1;
+        var _ = at.engine()
+                .declareLost(List.of(LostDisk.sign(world.cluster(), authority, world.keys.authority(authority), node)));
     }
 
     private Change nextKey(int node, int authority) {

@@ -54,6 +54,7 @@ public enum FaultKind {
     RETIRE(Group.ALONE, Retirements::drainAndRemove),
     EVICT(Group.ALONE, Retirements::removeHonest),
     VOUCH(Group.ALONE, ProcessFaults::vouch),
+    LOST_NODE(Group.ALONE, ProcessFaults::lose),
     RACING_ORDERS(Group.ALONE, RacingOrders::race),
     FORGED_FRAMES(Group.ALONE, NetworkFaults::forge);
     // @formatter:on

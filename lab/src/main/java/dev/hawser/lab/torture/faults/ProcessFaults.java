@@ -21,15 +21,38 @@ final class ProcessFaults {
     /** Every node is killed, and a minority stays away until the rest have been vouched for and take writes. */
     static void vouch(Step step) throws IOException, InterruptedException {
         List<Integer> away = step.disks.damagedOrAny(step);
+        operateOn(step, "vouch", restartWithout(step, away));
+        step.lingerWithWrites();
+        restart(step, away);
+        Changes.restoreAll(step);
+    }
+
+    /** The same, but the minority is declared lost, and the rest must return from a second blackout by themselves. */
+    static void lose(Step step) throws IOException, InterruptedException {
+        List<Integer> away = step.disks.damagedOrAny(step);
+        restartWithout(step, away);
+        operateOn(step, "lost", away);
+        step.lingerWithWrites();
+        restartWithout(step, away);
+        step.lingerWithWrites();
+        restart(step, away);
+        Changes.restoreAll(step);
+    }
+
+    /** Returns the members that are back. */
+    private static List<Integer> restartWithout(Step step, List<Integer> away)
+            throws IOException, InterruptedException {
         List<Integer> back = step.rig.members().stream().filter(node -> !away.contains(node)).toList();
         crash(step, step.rig.everyone());
         restart(step, back);
         step.linger();
-        step.operate(Stream.concat(Stream.of("node", "vouch"), back.stream().map(String::valueOf))
-                .toArray(String[]::new));
-        step.lingerWithWrites();
-        restart(step, away);
-        Changes.restoreAll(step);
+        return back;
+    }
+
+    private static void operateOn(Step step, String verb, List<Integer> nodes)
+            throws IOException, InterruptedException {
+        step.operate(
+                Stream.concat(Stream.of("node", verb), nodes.stream().map(String::valueOf)).toArray(String[]::new));
     }
 
     /** All at one instant, so that none sees another go. */

@@ -1,0 +1,122 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.admin.Answers;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.ShardStatus;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.LostDisk;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code node lost}. */
+@Command(description = "Give your word that a stopped node's disk is gone for good, so that its shards go on without it, now and after later restarts. It needs no quorum. The node counts as one of the minority of disks that a shard may lose.")
+public final class NodeLost extends AdminCommand {
+    /** Peers take a few seconds to miss a node that has just stopped. */
+    private static final Duration UNTIL_MISSED = Duration.ofSeconds(5);
+
+    record Declared(Set<Integer> lost, List<Integer> serving, List<Integer> down) {}
+
+    @Parameters(paramLabel = "N", arity = "1..*", description = "The nodes.")
+    private SortedSet<Integer> nodes = new TreeSet<>();
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "120", description = "Stop waiting for the shards to serve after this long (default: ${DEFAULT-VALUE}). The statement stands.")
+    private int seconds;
+
+    @Override
+    protected void checkUsage() {
+        requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
+    }
+
+    @Override
+    protected void run(Admin admin) throws InterruptedException {
+        ClusterStatus before = surveyUntil(admin, UNTIL_MISSED,
+                status -> !Collections.disjoint(nodes, status.reports().keySet())
+                        || nodes.stream().filter(status.topology()::hasNode).allMatch(status::isGone));
+        nodes.forEach(node -> requireGone(before, node));
+        if (!before.mayLoseMembers()) {
+            throw CliException.failed("this needs level 4, and the cluster is at level " + before.level()
+                    + "; `hawser status` says what can be done");
+        }
+        declare(admin, before);
+        ClusterStatus after = surveyUntil(admin, Duration.ofSeconds(seconds), status -> returning(status).isEmpty());
+        if (!after.shard(Shards.DIRECTORY).serving() || !admin.record(new Change.Remark(action()))) {
+            noteUnlisted();
+        }
+        List<Integer> serving = shards(after, ShardStatus::serving);
+        List<Integer> down = shards(after, shard -> !shard.serving());
+        print(new Declared(nodes, serving, down), "Declared " + Names.nodes(nodes) + " lost."
+                + (serving.isEmpty() ? "" : " Taking writes: " + Names.shards(serving) + "."));
+        if (!returning(after).isEmpty()) {
+            throw CliException.failed("still no writes to " + Names.shards(down) + " after " + seconds
+                    + " s; `hawser status` says why. If a node has restarted meanwhile, run this again");
+        }
+        if (!down.isEmpty()) {
+            terminal().note("Still down: " + Names.shards(down) + ". `hawser status` says what else is needed.");
+        }
+    }
+
+    private static void requireGone(ClusterStatus status, int node) {
+        // One that was removed by force is still a member of the shards that have yet to move.
+        if (!status.topology().hasNode(node) || status.topology().hostedShards(node).isEmpty()) {
+            member(status.topology(), node);
+        }
+        if (!status.isGone(node)) {
+            throw CliException.failed("node " + node + " is running: "
+                    + (status.reports().containsKey(node) ? "it answers this command" : "other nodes hear it")
+                    + ". A running node takes part by itself, even with an empty disk");
+        }
+    }
+
+    /** A node whose disk is old or empty may refuse, and is not needed: only a shard's next leader must have the statement. */
+    private void declare(Admin admin, ClusterStatus status) {
+        Authority authority = admin.authority();
+        List<LostDisk> statements = nodes.stream()
+                .map(node -> LostDisk.sign(admin.cluster(), authority.epoch(), authority.signingKey(), node)).toList();
+        Answers<byte[]> answers = Admin.await(admin.calls().declareLost(status.reports().keySet(), statements));
+        answers.failed().forEach((node, why) -> terminal().note("hawser: node " + node + " did not take it: " + why));
+        if (answers.given().isEmpty()) {
+            throw CliException.failed("no node took the statement");
+        }
+        admin.calls().announce(Collections.min(answers.given().keySet()), Admin.actor(), action());
+    }
+
+    private String action() {
+        return "declare " + Names.nodes(nodes) + " lost";
+    }
+
+    /** The shards that are down, and need nothing more. */
+    private List<Integer> returning(ClusterStatus status) {
+        return shards(status, shard -> {
+            List<Integer> gone = shard.serving() ? List.of() : status.couldGoOnWithout(shard);
+            return !gone.isEmpty() && nodes.containsAll(gone);
+        });
+    }
+
+    private List<Integer> shards(ClusterStatus status, Predicate<ShardStatus> wanted) {
+        return status.allShards().stream().filter(shard -> !Collections.disjoint(nodes, shard.placement().hosts()))
+                .filter(wanted).map(ShardStatus::id).toList();
+    }
+
+    private static ClusterStatus surveyUntil(Admin admin, Duration patience, Predicate<ClusterStatus> done)
+            throws InterruptedException {
+        Deadline deadline = new Deadline(patience);
+        ClusterStatus status = admin.survey();
+        while (!done.test(status) && deadline.pause()) {
+            status = admin.survey();
+        }
+        return status;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(ShortWaits.class)
+class NodeLostTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void oneStatementServesEveryBlackoutUntilTheNodeIsBack() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 2, Map.of()); var _ = new Traffic(cluster)) {
+            cluster.refused("node lost 5", "node 5 is running");
+            cluster.refused("node lost 6", "there is no node 6");
+            assertEquals(2, cluster.run("node lost").exit());
+            cluster.stop(1, 2, 3, 4, 5);
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("`hawser node lost 4 5`");
+            assertTrue(cluster.ok("node lost 4").err().contains("Still down: the directory and shards 0-1."));
+            assertEquals("Declared nodes 4-5 lost. Taking writes: the directory and shards 0-1.",
+                    cluster.ok("node lost 4 5").out().strip());
+            assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": declare nodes 4-5 lost"));
+
+            cluster.stop(1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.await("the directory takes orders", () -> cluster.run("tenant create after").exit() == 0);
+            cluster.emptyDisk(4);
+            cluster.start(4, 5);
+            cluster.awaitAtRest();
+        }
+    }
+
+    @Test
+    void itIsNotAdvisedWhereTooFewCopiesAreLeft() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.stop(1, 2, 3);
+            cluster.emptyDisk(2);
+            cluster.start(1, 2);
+            cluster.awaitSaying("data lost on node 2");
+            assertFalse(cluster.ok("status").out().contains("node lost 3"));
+            assertEquals("[]", cluster.ok("node lost 3 --json").json().get("serving").toString());
+        }
+    }
+}
