@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HandOver {
     private static final int MAX_DOUBLINGS = 4;
+    private static final int USUAL_COMMITS = 4;
 
     private final Replica replica;
     private final Leader leader;
@@ -17,6 +18,7 @@ public final class HandOver {
     /** Of the election, or the last attempt. */
     private long triedAt;
     private boolean urgent;
+    private long allowance;
     /** Of the wait. A move cannot end without this hand-over, however long the acks take. */
     private int doublings;
 
@@ -60,6 +62,12 @@ public final class HandOver {
 
     /** With {@code insist}, the leader resigns even if what is in flight does not commit soon. */
     public void start(int successor, boolean insist) {
+        start(successor, insist, 0);
+    }
+
+    /** The same where even the successor's commits take {@code usualNanos}, so that "soon" must be longer. */
+    public void start(int successor, boolean insist, long usualNanos) {
+        allowance = Math.min(USUAL_COMMITS * usualNanos, host.timing().patience());
         triedAt = host.now();
         urgent = insist;
         leader.startHandOver(successor);
@@ -69,7 +77,7 @@ public final class HandOver {
     void tick(int successor) {
         // A leader that is behind learns late of its own commits, and by giving up would keep the load that holds it back.
         boolean behind = !urgent && !host.peers().keepsUp(host.self()) && host.peers().keepsUp(successor);
-        if (host.now() - triedAt <= Math.max(behind ? 2 * host.timing().failure() : 0,
+        if (host.now() - triedAt - allowance <= Math.max(behind ? 2 * host.timing().failure() : 0,
                 host.timing().retry() << doublings)) {
             return;
         }

@@ -17,14 +17,16 @@ public final class DelayMeter {
     private static final int DISK_DISCOUNT = 10;
     /** Any sound node leads this much a second without a queue: about 300 entries of 2 KB. */
     private static final double LIGHT_WEIGHT = 2e6;
+    /** A second, to each member. */
+    private static final double HEAVY_BYTES = 1e6;
     private static final double RATE_MEMORY_NANOS = 500e6;
 
     /**
      * The worst of one tenth of a second, in nanoseconds.
      *
      * @param given what this node's callers met, or at least would have
-     * @param offered the same, but with a majority that is no quicker to sync than this node. Peers judge themselves by it,
-     *     so that a node with nothing to commit does not pass for quick where all disks are slow.
+     * @param offered what more callers would meet: also a queue, and a majority that is no quicker to sync than this node.
+     *     Peers judge themselves by it, so that neither a full node nor an idle one on slow disks passes for quick.
      */
     record Sample(long given, long offered, String cause) {}
 
@@ -43,6 +45,8 @@ public final class DelayMeter {
     private long timeProposalAt;
     private long timeSyncAt;
     private boolean proposed;
+    /** Negative until an append has had its turn. */
+    private long queue = -1;
     private long commit;
     private long sync;
     private long loopWait;
@@ -54,6 +58,11 @@ public final class DelayMeter {
         sampledAt = loop.now();
         timeProposalAt = sampledAt;
         timeSyncAt = sampledAt;
+    }
+
+    /** Takes an append's wait for its turn. Only the least counts, since a tenant that floods has a queue of its own. */
+    public void queued(long nanos) {
+        queue = queue < 0 ? nanos : Math.min(queue, nanos);
     }
 
     public void proposed() {
@@ -115,15 +124,17 @@ public final class DelayMeter {
     }
 
     /** Takes the heartbeats' round trip to a majority, which stands in for commits while there are none. */
-    Sample take(long roundTrip) {
+    Sample take(long roundTrip, boolean partnersArePrompt) {
         // A new append queues behind the oldest. With no new one, a commit that is stuck counts once, when it ends.
         long backlog = proposed && !waiting.isEmpty() ? loop.now() - waiting.getFirst() : 0;
         long commits = countsCommits() ? Math.max(commit, backlog) : 0;
         double burden = burden();
         long before = Math.max(pause, (long) (loopWait / burden));
-        long after = Math.max(roundTrip, (long) (commits / burden));
+        boolean excused = carriesItsShare() && !partnersArePrompt;
+        long after = Math.max(roundTrip, excused ? 0 : (long) (commits / burden));
         long given = Math.max(before + after, sync / DISK_DISCOUNT);
-        Sample sample = new Sample(given, Math.max(pause, loopWait) + Math.max(commits, roundTrip + sync),
+        Sample sample = new Sample(given,
+                Math.max(pause, loopWait) + Math.max(0, queue) + Math.max(commits, roundTrip + sync),
                 given > before + after ? "syncs" : cause(before, after, roundTrip));
         reset();
         return sample;
@@ -147,6 +158,12 @@ public final class DelayMeter {
         return own == null ? 1 : Math.max(1, own.weight / others);
     }
 
+    /** Where the network is full, the leaders with the longest commits may be sending the most, and others would do no better. */
+    private boolean carriesItsShare() {
+        Rate own = rates.get(loop.self());
+        return own != null && own.bytes > Math.max(HEAVY_BYTES, shortfall());
+    }
+
     private void reset() {
         double kept = StrictMath.exp((sampledAt - loop.now()) / RATE_MEMORY_NANOS);
         for (Rate rate : rates.values()) {
@@ -156,6 +173,7 @@ public final class DelayMeter {
         rates.values().removeIf(rate -> rate.bytes < 1);
         sampledAt = loop.now();
         proposed = false;
+        queue = -1;
         commit = 0;
         sync = 0;
         loopWait = 0;

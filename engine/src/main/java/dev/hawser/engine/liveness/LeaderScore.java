@@ -57,10 +57,11 @@ public final class LeaderScore {
             trial.send();
         }
         if (meter.tick(vitals, paused)) {
-            DelayMeter.Sample sample = meter.take(partners.ofMajority(view::roundTrip));
+            long rival = rival();
+            DelayMeter.Sample sample = meter.take(partners.ofMajority(view::roundTrip), rival <= harmless);
             given.add(sample.given());
             offered.add(sample.offered());
-            judge(sample, rival());
+            judge(sample, rival);
             // With nothing to lead it looks quick again, which must not draw shards to it.
             delay = Math.max(slowDelay, offered.lately());
         }

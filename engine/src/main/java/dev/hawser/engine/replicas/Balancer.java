@@ -165,7 +165,7 @@ public final class Balancer {
         });
         // A slow node can take seconds to get the acks for its last entries.
         Objects.requireNonNull(HandOver.of(transfer.shard.replica)).start(transfer.to,
-                own.grade() == Grade.FOLLOWS_ONLY);
+                own.grade() == Grade.FOLLOWS_ONLY, own == NodeHealth.SLOW ? view.delay(transfer.to) : 0);
         shards.timers.markDue(transfer.shard.id);
         loop.runDeferred();
     }

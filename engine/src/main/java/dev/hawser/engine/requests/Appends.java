@@ -49,6 +49,7 @@ public final class Appends implements HostedShard.Listener {
         @Override
         public void proceed(long waitedNanos) {
             append.deadline += waitedNanos;
+            set.failureDetector.score.meter.queued(waitedNanos);
             decide(append);
         }
 

@@ -198,6 +198,16 @@ class BalanceTest {
     }
 
     @Test
+    void whereAllLinksAreLoadedALeaderThatCarriesItsShareKeepsItsShards() {
+        play((s, load) -> {
+            load.eventBytes = 100_000;
+            s.network.spreadOver(Map.of(s.c, 1, s.d, 1, s.e, 2), 30 * MILLI, 30 * MILLI, 30 * MILLI);
+            s.a.choke(1_700_000);
+            assertEquals(0, load.movesIn(3));
+        });
+    }
+
+    @Test
     void distanceAloneMovesNoShardBetweenRegionsThirtyAndSeventyMillisecondsApart() {
         play((s, load) -> {
             s.network.spreadOver(Map.of(s.c, 1, s.d, 1, s.e, 2), 30 * MILLI, 70 * MILLI, 70 * MILLI);
