@@ -6,6 +6,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.OverruledLogs;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
@@ -158,7 +159,8 @@ final class Trimmer {
         }
         BaseDescent descent = new BaseDescent(replica.log());
         Consumer<Base> start = base -> {
-            if (!base.end().equals(end) || !LogResets.mayStartFrom(replica, end) || !inForce.getAsBoolean()
+            if (shard.isDropped() || !base.end().equals(end) || !LogResets.mayStartFrom(replica, end)
+                    || !inForce.getAsBoolean()
                     || !descent.isCurrent()) {
                 return;
             }
@@ -168,7 +170,9 @@ final class Trimmer {
             }
             if (descent.isRefuted()) {
                 loop.alarm(
-                        "a majority has overruled entries that this node had committed, as after an accepted loss, so it copies those shards again");
+                        "a majority has overruled entries that this node had committed, as after a put-back, so it copies those shards again");
+                new OverruledLogs(set).setAside(shard, 0, set::replaceWithEmpty);
+                return;
             }
             beganAfter.put(shard.id, end.index());
             LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));

@@ -150,7 +150,7 @@ public final class ShardSet implements ShardsView {
     }
 
     /** For a replica whose log is false. It is then as one whose disk was lost. */
-    void replaceWithEmpty(HostedShard shard) {
+    public void replaceWithEmpty(HostedShard shard) {
         drop(shard);
         reconcile(List.of(shard.id));
     }

@@ -8,7 +8,10 @@ import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -113,10 +116,11 @@ public final class Disasters {
         nemesis.start(dice.among(1, 2, 10) * SECOND);
         for (int left = dice.nextInt(2, 7); left > 0; left--) {
             Machine machine = dice.pick(members);
-            switch (dice.nextInt(8)) {
+            switch (dice.nextInt(9)) {
                 case 0 -> machine.setClockError(dice.among(-48, -2, 0, 2, 96) * 3_600_000L);
                 case 1 -> world.archive.set(FaultyStore.Fault.DOWN, dice.among(0, 1));
                 case 2 -> replaceDisk(new LostDisk(machine, new SimulatedDisk(0)));
+                case 5 -> order(machine);
                 case 3, 4 -> members.forEach(Machine::start);
                 default -> dice.shuffled(lostDisks).stream().limit(dice.among(1, 2)).forEach(this::replaceDisk);
             }
@@ -125,6 +129,20 @@ public final class Disasters {
         nemesis.stop();
         world.unwatch(nemesis);
         world.archive.heal();
+    }
+
+    /** A directory that may itself be rewound gets only orders whose loss needs no mending. */
+    private void order(Machine machine) {
+        if (shards.contains(DIRECTORY)) {
+            byte[] remark = operator
+                    .sign(new SignedCommand(Id128.random(dice), "operator", 0, List.of(new Change.Remark("a remark"))));
+            world.network.running().stream().filter(boot -> boot.leads(DIRECTORY))
+                    .forEach(boot -> boot.engine().submit(remark));
+        } else if (dice.oneIn(2)) {
+            operator.move(dice.pick(shards), dice.shuffled(members).stream().map(member -> member.node).toList());
+        } else {
+            operator.rotateKeys(List.of(machine.node));
+        }
     }
 
     /** Only while that leaves a majority sound. */
@@ -218,6 +236,11 @@ public final class Disasters {
         lost.forEach(machine -> lostDisks.add(new LostDisk(machine, machine.disk.copy())));
         if (putsBack) {
             dice.pick(backups).forEach(Runnable::run);
+            if (dice.oneIn(2)) {
+                // Nothing then shows the put-back, so the shards serve before the command.
+                world.archive.set(FaultyStore.Fault.DOWN, 1);
+                flushed.clear();
+            }
         } else {
             lost.forEach(Machine::wipe);
             lost.forEach(Machine::deleteDirectoryBase);
@@ -225,7 +248,8 @@ public final class Disasters {
         List<Machine> away = dice.shuffled(exposed).subList(0,
                 dice.nextInt(members.size() - majority + 1));
         members.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
-        ledgers.run(dice.nextLong(3 * SECOND, 10 * SECOND));
+        ledgers.run(dice.nextLong(3 * SECOND, 14 * SECOND));
+        world.archive.heal();
         for (int shard : shards) {
             if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
                 throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));

@@ -182,6 +182,7 @@ public final class Machine {
         byte[] baseThen = directoryBase;
         return () -> {
             restore(backup);
+            knownCopy = false;
             pin = pinThen;
             directoryBase = baseThen;
         };

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** A recovery gives up entries that the archive has. */
 class AbandonedArchiveTest {
-    private static Cut cut(Stage s) {
+    static Cut cut(Stage s) {
         return new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE), Retirements.NONE,
                 HistoryChoice.NONE, true, _ -> {}).find(0);
     }

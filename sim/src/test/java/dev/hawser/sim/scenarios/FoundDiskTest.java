@@ -7,11 +7,13 @@ import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.directory.Build;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,23 +25,7 @@ class FoundDiskTest {
     void itsBaseTakesThePlaceOfNoCommit(boolean storeIsUp) {
         Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 5, 1), s -> {
             List<Machine> members = s.nodes.subList(0, 5);
-            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
-            s.world.localRetentionBytes = 1;
-            Archiving.restart(s, members);
-            List<Runnable> putBacks = members.stream().map(Machine::copyWithBundle).toList();
-            new Archivist(s.world, s.operator).setArchive();
-            IntStream.range(0, 5).forEach(_ -> Archiving.restart(s, List.of(s.leader(members))));
-            Archiving.trimAll(s, 30);
-            s.run(2 * SECOND);
-            Runnable find = s.a.copyWithBundle();
-            s.endChecks();
-            // With the store up, the shard would wait for a recovery.
-            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
-            putBacks.forEach(Runnable::run);
-            members.forEach(Machine::start);
-            IntStream.range(0, 3).forEach(_ -> s.commit());
-            s.world.archive.heal();
-            s.run(20 * SECOND);
+            Runnable find = fork(s, members).getFirst();
             LogPosition acknowledged = s.replica(s.b).log().committed();
             if (!storeIsUp) {
                 s.world.archive.set(FaultyStore.Fault.DOWN, 1);
@@ -56,5 +42,55 @@ class FoundDiskTest {
             assertEquals(5, s.read(s.a, null).head());
             s.endsDown();
         });
+    }
+
+    @Test
+    void anEmptiedDiskThatTakesItsBaseMakesNoMajorityForIt() {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 3, 1), s -> {
+            Runnable find = fork(s, s.nodes.subList(0, 3)).getFirst();
+            LogPosition acknowledged = s.replica(s.b).log().committed();
+            find.run();
+            s.c.wipe();
+            s.nodes.forEach(Machine::start);
+            long givenUp = s.last(s.a).index();
+            s.until("the emptied one has taken the base", () -> s.committed(s.c) >= givenUp - 5);
+            s.never(60 * SECOND, "the sound one gives way",
+                    () -> !s.replica(s.b).log().committed().equals(acknowledged));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aMajorityOfSuchDisksOverrulesTheRestWhichSetTheirEventsAside() {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 3, 1), s -> {
+            fork(s, s.nodes.subList(0, 3)).subList(0, 2).forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            assertEquals(32, s.read(s.c, s.commit().token()).head());
+            assertEquals(4, ((EventBatch) s.c.setAside.getLast().body()).lastVersion());
+            s.endsDown();
+        });
+    }
+
+    /** Trims 30 events, puts every disk back to before them, and commits three others. Each result brings a lost disk back. */
+    private static List<Runnable> fork(Stage s, List<Machine> members) {
+        s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
+        s.world.localRetentionBytes = 1;
+        Archiving.restart(s, members);
+        List<Runnable> putBacks = members.stream().map(Machine::copyWithBundle).toList();
+        new Archivist(s.world, s.operator).setArchive();
+        IntStream.range(0, 5).forEach(_ -> Archiving.restart(s, List.of(s.leader(members))));
+        Archiving.trimAll(s, 30);
+        s.run(2 * SECOND);
+        List<Runnable> finds = members.stream().map(Machine::copyWithBundle).toList();
+        s.world.localRetentionBytes = 0;
+        s.endChecks();
+        // With the store up, the shard would wait for a recovery.
+        s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+        putBacks.forEach(Runnable::run);
+        members.forEach(Machine::start);
+        IntStream.range(0, 3).forEach(_ -> s.commit());
+        s.world.archive.heal();
+        s.run(20 * SECOND);
+        return finds;
     }
 }

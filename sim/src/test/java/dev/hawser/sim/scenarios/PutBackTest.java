@@ -2,9 +2,11 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.protocol.Shards;
+import dev.hawser.restore.ForkException;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.List;
@@ -73,6 +75,8 @@ class PutBackTest {
             s.commit();
             s.world.archive.heal();
             s.until("an alarm says so", () -> hasAlarm(s));
+            s.run(20 * SECOND);
+            assertThrows(ForkException.class, () -> AbandonedArchiveTest.cut(s));
             s.endsDown();
         });
     }
