@@ -20,22 +20,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class LossWatchTest {
     private static final int BYTES = 200_000;
-    private static final int WRITES = 6;
+    private static final int WRITES = 9;
 
     @ParameterizedTest
-    @CsvSource({"70000, 70000, 1, 40, reno, true", "500, 400, 9, 40, reno, false", "70000, 70000, 0, 40, reno, false",
-            "70000, 70000, 9, 10, reno, false", "70000, 100, 2, 40, reno, false", "70000, 100, 9, 40, reno, true",
-            "70000, 70000, 1, 40, missing, false"})
+    @CsvSource({"75000, 70000, 1, 40, reno, changed", "500, 400, 9, 40, reno, kept", "75000, 70000, 0, 40, reno, kept",
+            "75000, 70000, 9, 10, reno, kept", "75000, 30000, 9, 40, reno, kept", "75000, 100, 3, 40, reno, kept",
+            "75000, 100, 9, 40, reno, replaced", "75000, 70000, 9, 40, missing, kept"})
     void onlyALongPathThatLossHoldsBackIsChangedAndNoByteIsLost(long trip, long quickestTrip, long losses,
             long inFlight,
-            String wanted, boolean changes) throws Exception {
+            String wanted, String fate) throws Exception {
         AtomicLong looks = new AtomicLong();
         EventLoopGroup loops = Sockets.loops("test", 1);
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Channel channel = Sockets.bootstrap(loops.next(), 10_000)
                     .handler(new LossWatch(wanted,
                             socket -> new LossWatch.Path(trip, quickestTrip, Math.min(losses, looks.incrementAndGet()),
-                                    inFlight, 40)))
+                                    inFlight, 40),
+                            () -> TimeUnit.MINUTES.toNanos(looks.get())))
                     .connect(server.getLocalSocketAddress()).sync().channel();
             String usual = algorithm(channel);
             LossWatch.Path real = LossWatch.Path.of(channel);
@@ -46,7 +47,8 @@ class LossWatchTest {
             }
             try (Socket accepted = server.accept()) {
                 assertEquals(WRITES * BYTES, accepted.getInputStream().readNBytes(WRITES * BYTES).length);
-                assertEquals(changes ? wanted : usual, algorithm(channel));
+                assertEquals(fate.equals("changed") ? wanted : usual, algorithm(channel));
+                assertEquals(fate.equals("replaced"), LossWatch.needsNewConnection(channel));
             }
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();

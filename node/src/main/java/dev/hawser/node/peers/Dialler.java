@@ -112,7 +112,7 @@ final class Dialler {
         NodeKeys own = keys.current();
         for (PeerChannel peerChannel : PeerChannel.ALL) {
             Link link = state.link(peerChannel);
-            if (link == null || link.ownRank < own.rank() || link.isWorn()) {
+            if (link == null || link.ownRank < own.rank() || link.needsReplacing()) {
                 // The lower id goes first, which spares most pairs a duplicate handshake.
                 boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
                 if (myTurn && state.address != null && state.mayDial(System.nanoTime())
