@@ -6,6 +6,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.List;
@@ -13,39 +14,41 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Retires the keys of a shard's earlier members when it comes to need a larger majority. Backups of their bundles could
- * otherwise run as the small cluster that it was, and no caller could tell. The new keys go in the order that grows the
- * shard, so a bundle that has one knows of the growth. See journal/growth-retires-keys.md.
+ * Retires every node's key when a shard comes to need a larger majority. Backups of its earlier members' bundles could
+ * otherwise run as the small cluster that it was, and any other node from then would pass their answers on. The new keys go
+ * in the order that grows the shard, so a bundle that has one knows of the growth. See journal/growth-retires-keys.md.
  */
 record Growth(Admin admin) {
+    private static final String GROWN = "shards gain copies, so the nodes' earlier keys are ";
 
-    /** The nodes that have held a shard which the plan grows, since it last needed so large a majority. */
-    static List<Integer> outgrown(Topology topology, List<Change.Place> plan) {
-        Set<Integer> nodes = new TreeSet<>();
-        for (Change.Place place : plan) {
-            int majority = Shards.majority(place.voters().size());
-            topology.placement(place.shard()).generations().reversed().stream()
-                    .takeWhile(earlier -> Shards.majority(earlier.voters().size()) < majority)
-                    .forEach(earlier -> nodes.addAll(earlier.voters()));
-        }
-        return nodes.stream().filter(node -> !topology.node(node).removed()).toList();
+    private static boolean grows(Topology topology, Change.Place place) {
+        return Shards.majority(place.voters().size()) > Shards
+                .majority(topology.placement(place.shard()).target().size());
     }
 
-    /** Refuses the plan if one of those nodes cannot be given a key. */
+    /** Refuses the plan if it grows a shard, and a node cannot be given a key. */
     List<Change.IssueKey> keysFor(ClusterStatus status, List<Change.Place> plan) throws InterruptedException {
-        List<Integer> due = outgrown(status.topology(), plan);
-        if (due.isEmpty()) {
+        if (plan.stream().noneMatch(place -> grows(status.topology(), place))) {
             return List.of();
         }
+        List<Integer> due = status.topology().members().stream().map(NodeEntry::id).toList();
         List<IssuedKey> keys = new Rotation(admin, admin.authority()).sign(status, due);
         Set<Integer> missing = new TreeSet<>(due);
         keys.forEach(key -> missing.remove(key.keyCertificate().node()));
         if (!missing.isEmpty()) {
-            throw CliException.failed("no shard was moved: shards would gain copies, which retires the keys of their"
-                    + " earlier members, and " + Names.nodes(missing) + " gave no answer. Start what is down, or"
+            throw CliException.failed("no shard was moved: shards would gain copies, which retires every node's key,"
+                    + " and " + Names.nodes(missing) + " gave no answer. Start what is down, or"
                     + " `hawser node remove` it, and then run `hawser shards rebalance`");
         }
         return keys.stream().map(Change.IssueKey::new).toList();
+    }
+
+    /** For a command that stops waiting. Run again, it would find nothing to do, and say nothing of the keys. */
+    static void remind(List<Change> ordered, Terminal terminal) {
+        if (ordered.stream().anyMatch(Change.IssueKey.class::isInstance)) {
+            terminal.note("hawser: " + GROWN + "being retired. Wait until `hawser status` shows no key that is not yet"
+                    + " in use. " + TrustFiles.HAND_OUT);
+        }
     }
 
     /** Waits until the keys that the order replaced are retired, and updates the operator's trust files. */
@@ -55,19 +58,17 @@ record Growth(Admin admin) {
         }
         Rotation rotation = new Rotation(admin, admin.authority());
         rotation.follow(ordered);
-        String grown = "shards gain copies, so the earlier keys of " + Names.nodes(rotation.issued()) + " are ";
         rotation.noteNames(terminal);
         if (waiting.noWait) {
-            terminal.note("hawser: " + grown + "being retired. Wait until `hawser status` shows no key that is not yet"
-                    + " in use. " + TrustFiles.HAND_OUT);
+            remind(ordered, terminal);
             return;
         }
         Rotation.Remaining remaining = rotation.await(waiting.deadline(), terminal);
         TrustFiles.refresh(admin, admin.secrets().profile(), terminal);
         if (!remaining.none()) {
-            throw CliException.failed(grown + "being retired, which is not finished; `hawser status` says what it"
+            throw CliException.failed(GROWN + "being retired, which is not finished; `hawser status` says what it"
                     + " waits for. Once it is, hand out the files from `hawser trust export`");
         }
-        terminal.note("hawser: " + grown + "retired. " + TrustFiles.HAND_OUT);
+        terminal.note("hawser: " + GROWN + "retired. " + TrustFiles.HAND_OUT);
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
@@ -44,7 +45,12 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
             from += more.size();
         }
         List<Integer> shards = plan.stream().map(Change.Place::shard).toList();
-        waiting.forMoves(admin, index, shards, terminal);
+        try {
+            waiting.forMoves(admin, index, shards, terminal);
+        } catch (CliException unfinished) {
+            Growth.remind(changes, terminal);
+            throw unfinished;
+        }
         growth.finish(changes, waiting, terminal);
         return shards;
     }

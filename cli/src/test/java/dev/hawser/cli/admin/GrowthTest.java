@@ -46,7 +46,8 @@ class GrowthTest {
             cluster.await("the backup serves those who know no better",
                     () -> cluster.run(oldProfile, new byte[0], "read acme s").exit() == 0);
             assertNotEquals(0, cluster.run("read acme s --timeout 1").exit());
-            assertEquals(1, Profile.load(cluster.profile).retirements().rekeyedNodes().size());
+            assertEquals(List.of(1, 2, 3), Profile.load(cluster.profile).retirements().rekeyedNodes(),
+                    "a newcomer's first bundle would pass the backup's answers on");
             CertificateFactory x509 = CertificateFactory.getInstance("X.509");
             try (var crl = Files.newInputStream(cluster.dir.resolve("crl.pem"))) {
                 assertNotNull(((X509CRL) x509.generateCRL(crl)).getRevokedCertificates(), "HTTPS callers are told too");
@@ -73,6 +74,17 @@ class GrowthTest {
             cluster.ok("node restore 1");
             assertEquals(floor, cluster.running(2).engine().directory().keyFloor(2),
                     "four need the same majority as five");
+        }
+    }
+
+    /** It would otherwise keep a key in force, and forward calls to an old bundle. */
+    @Test
+    void growthWaitsForANewcomerThatIsDown() throws Exception {
+        try (var cluster = found(1)) {
+            add(cluster, 2, 3, 4);
+            cluster.stop(4);
+            cluster.refused("shards rebalance --measure 0", "node 4 gave no answer");
+            assertEquals(List.of(1), cluster.running(1).engine().directory().topology().placement(0).target());
         }
     }
 
