@@ -61,6 +61,20 @@ public final class EraChoice {
         return chosen;
     }
 
+    /** The directories of the eras that were passed over for an earlier one. */
+    public static Stream<Directory> later(ArchivedDirectory chosen) {
+        return Fetch.patiently(() -> Catalog.all(chosen.catalog().store())).stream()
+                .filter(each -> number(each.era()) > number(chosen.catalog().era()))
+                .flatMap(each -> {
+                    try {
+                        return DirectoryBranches.read(each, chosen.directory().cluster()).stream();
+                    } catch (RestoreException damaged) {
+                        return Stream.empty(); // That may be why it was passed over.
+                    }
+                })
+                .map(ArchivedDirectory::directory);
+    }
+
     /**
      * Keys decide nothing here: a cluster that was put back to before a rotation looks just like a thief's copy from
      * then.

@@ -20,6 +20,14 @@ class StoresTest {
         assertEquals(ArchiveLocation.folder("/mnt/a b"), Stores.parse("file:///mnt/a b", null, null));
     }
 
+    @Test
+    void anotherRegionIsNotAnotherPlace() {
+        ArchiveLocation real = Stores.parse("s3://bucket/a", "https://host", "dc-1");
+        assertTrue(real.isSamePlaceAs(Stores.parse("s3://bucket/a/", "https://HOST/", null)));
+        assertFalse(real.isSamePlaceAs(Stores.parse("s3://bucket/a", "https://other", "dc-1")));
+        assertFalse(real.isSamePlaceAs(Stores.parse("s3://bucket/b", "https://host", "dc-1")));
+    }
+
     @ParameterizedTest
     @CsvSource({"https://s3.eu-west-1.amazonaws.com/,eu-west-1",
             "https://s3.dualstack.us-gov-east-1.amazonaws.com,us-gov-east-1",

@@ -24,6 +24,7 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -86,7 +88,7 @@ public final class ClusterRestore extends HawserCommand {
         try (ObjectStore store = stores.open(location, cluster)) {
             ArchivedDirectory archived = survey.directory(store, cluster, choice, terminal());
             ClusterRestorer restorer = new ClusterRestorer(archived, admin, held, drill);
-            requireRightKind(archived.directory(), location, Authority.asHolder(admin, held));
+            requireRightKind(archived, location, Authority.asHolder(admin, held));
             List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
             Survey.Found found = survey.cuts(archived, admin.retirements(), choice, terminal());
             CutReport report = CutReport.of(found, List.of());
@@ -107,19 +109,23 @@ public final class ClusterRestore extends HawserCommand {
     }
 
     /** Keeps a drill from harming the real cluster, and from being taken for it. */
-    private void requireRightKind(Directory archived, ArchiveLocation location, Profile admin) {
-        boolean ofDrill = !archived.topology().drillAuthorities().isEmpty();
-        if (drill && !ofDrill && location.equals(archived.archive())) {
+    private void requireRightKind(ArchivedDirectory archived, ArchiveLocation location, Profile admin) {
+        if (drill && Stream.concat(Stream.of(archived.directory()), EraChoice.later(archived))
+                .anyMatch(era -> !isOfDrill(era) && location.isSamePlaceAs(era.archive()))) {
             throw CliException.failed("nothing was restored: " + location + " is where the real cluster keeps its"
                     + " archive, and a drill would write to it. Copy it to another folder or prefix, and pass that");
-        } else if (!drill && ofDrill) {
+        } else if (!drill && isOfDrill(archived.directory())) {
             throw CliException.failed("nothing was restored: a drill has written to this archive. Pass the real"
                     + " archive, or --era N for an era from before the drill, or --drill for another drill");
-        } else if (!drill && !replaceRunning && ReplacedCluster.stillAnswers(admin, archived.topology())) {
+        } else if (!drill && !replaceRunning && ReplacedCluster.stillAnswers(admin, archived.directory().topology())) {
             throw CliException.failed("nothing was restored: a majority of the old cluster's directory still answers."
                     + " To rehearse, pass --drill and a copy of the archive. To replace that cluster, stop its nodes"
                     + " first, or pass --replace-running");
         }
+    }
+
+    private static boolean isOfDrill(Directory directory) {
+        return !directory.topology().drillAuthorities().isEmpty();
     }
 
     private void requireRestorable(Survey.Found found) {

@@ -139,6 +139,10 @@ class DrillTest {
     @Test
     void aDrillDoesNotWriteToTheRealArchive() throws IOException {
         real.refused(restore(DRILL, "vault", "unmade"), "is where the real cluster keeps its archive");
+        if (!options.equals(DRILL)) {
+            // The restored cluster keeps its archive in the copy, which the era before does not know.
+            real.refused(restore(DRILL + " --era 0", "copy", "unmade"), "is where the real cluster keeps its archive");
+        }
     }
 
     private static String restore(String options, String archive, String out) throws IOException {

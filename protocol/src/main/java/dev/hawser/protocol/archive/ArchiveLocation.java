@@ -2,6 +2,7 @@ package dev.hawser.protocol.archive;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a cluster's archive is. It holds no secret, since the directory keeps it.
@@ -18,6 +19,11 @@ public record ArchiveLocation(String url, String endpoint, String region) {
 
     public boolean isS3() {
         return url.startsWith(S3);
+    }
+
+    /** The region only goes into signatures, and many servers take any. */
+    public boolean isSamePlaceAs(@Nullable ArchiveLocation other) {
+        return other != null && url.equals(other.url) && endpoint.equalsIgnoreCase(other.endpoint);
     }
 
     public WireWriter write(WireWriter out) {
