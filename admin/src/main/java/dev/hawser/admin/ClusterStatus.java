@@ -150,8 +150,14 @@ public final class ClusterStatus {
         return ends;
     }
 
-    /** The silent members of a shard that has lost only a minority of its disks. With them it would lose nothing. */
+    /**
+     * The silent nodes that a recovery must be told to go on without. Those are the members of a shard that has lost only a minority
+     * of its disks. While the directory is down it is all, if they are enough to serve the shard by a move that only they know of.
+     */
     public List<Integer> couldStillSave(ShardStatus shard) {
+        if (!shard(Shards.DIRECTORY).serving() && silent.size() >= Shards.majority(shard.voters().size())) {
+            return List.copyOf(silent.keySet());
+        }
         return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();
     }
 

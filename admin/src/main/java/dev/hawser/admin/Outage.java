@@ -30,7 +30,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         USABLE(""),
         /** Some have yet to join the history that the others are in, or cannot tell which to give up. */
         SPLIT("its members are in different histories"), OUTDATED(
-                "every copy in reach is older than what the cluster knows of it"),
+                "every copy in reach is older than what the directory or the archive shows"),
         /** No later restore could take a history that lacks the last one's first entry. */
         LOST_SINCE_RESTORE("no member in reach has a copy");
 
@@ -86,6 +86,11 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     private static List<Integer> silentFormer(ClusterStatus status, ShardStatus shard) {
+        List<Integer> unseen = status.couldStillSave(shard).stream().filter(node -> !shard.voters().contains(node))
+                .toList();
+        if (!unseen.isEmpty()) {
+            return unseen;
+        }
         Placement placement = shard.placement();
         boolean moveIsLost = shard.id() != Shards.DIRECTORY && shard.hasLostAMajority()
                 && shard.replicas().values().stream()
@@ -96,8 +101,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     private static List<Integer> toName(ClusterStatus status, ShardStatus shard, Copies copies) {
+        boolean anyLost = shard.voters().stream().anyMatch(shard::hasLostData);
         List<Integer> useless = shard.voters().stream().filter(shard.replicas()::containsKey)
-                .filter(node -> copies != Copies.USABLE || shard.hasLostData(node)).toList();
+                .filter(node -> anyLost ? shard.hasLostData(node) : copies != Copies.USABLE).toList();
         return useless.isEmpty()
                 ? useless
                 : Stream.concat(useless.stream(), status.couldStillSave(shard).stream()).sorted().toList();
@@ -142,7 +148,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         }
         String former = silentFormer.isEmpty()
                 ? ""
-                : "First start " + Names.nodes(silentFormer) + ", which may have a copy from before a move. ";
+                : "First start " + Names.nodes(silentFormer) + ", which may have a copy from the other side of a move."
+                        + " If you cannot, make sure that no process runs there. ";
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String putBack = lostData.isEmpty() ? "" : "Put back the disks of " + Names.nodes(lostData) + " if you can. ";
         String recover = "run `hawser node vouch --accept-loss "
@@ -151,9 +158,10 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             return start + "They agree on one within seconds if they can. If they do not, " + recover;
         }
         if (copies == Copies.OUTDATED) {
-            return former + start + "Put back newer disks if you can. To go on without what they held,"
-                    + " which may include acknowledged events, " + recover
-                    + " If you have put back every data folder, add `--put-back`.";
+            return former + start + (lostData.isEmpty()
+                    ? "If you have put back every data folder, run `hawser node vouch --accept-loss --put-back`. Otherwise put"
+                    : "Put") + " back newer disks if you can. To go on without what they held,"
+                    + " which may include acknowledged events, " + recover;
         }
         if (copies == Copies.LOST_SINCE_RESTORE) {
             return former + start + putBack + "With no copy left, restore the cluster from its archive again:"

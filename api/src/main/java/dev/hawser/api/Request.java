@@ -179,7 +179,8 @@ public sealed interface Request {
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
                 "vouch", "lost-disks", "peer-hints", "bundle-memory",
                 "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
-                "recovery-directory-lacks", "recovery-accept-loss", "recovery-halt", "recovery-found");
+                "recovery-directory-lacks", "recovery-accept-loss", "recovery-halt", "recovery-archived-orders",
+                "recovery-archived-ends", "recovery-found");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -43,11 +43,12 @@ public final class Eligibility {
 
     /**
      * Whether the shard cannot go on from this log, which lacks its last move or the position that its recovery chose. Only the
-     * chosen log may be from before a move.
+     * chosen log may be from before a move. Nor can it go on from one with a move that the directory lacks.
      */
     public static boolean isOutdated(Replica replica) {
         return !holdsTheChoice(replica.history(), replica.log.history(), replica.log.last())
-                || (replica.isSuperseded() && !opensHistory(replica));
+                || (replica.isSuperseded() && !opensHistory(replica))
+                || replica.log.configuration().target() > replica.host.membership().orderedGeneration(replica.shard);
     }
 
     /** Whether a log that ends with an entry of {@code madeIn} has all that a history began with. */

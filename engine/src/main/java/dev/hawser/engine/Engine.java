@@ -27,6 +27,7 @@ import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.recovery.DirectoryRewind;
 import dev.hawser.engine.recovery.HistoryPolls;
+import dev.hawser.engine.recovery.LostMoves;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
@@ -93,6 +94,7 @@ public final class Engine {
     private final RecoverySteps recoveries;
     private final HistoryPolls polls;
     private final DirectoryRewind rewind;
+    private final LostMoves lostMoves;
     private final Reporter reporter;
     private final DutyCycle dutyCycle;
 
@@ -136,6 +138,7 @@ public final class Engine {
         recoveries = new RecoverySteps(shards, proofs, sync, directoryWriter);
         polls = new HistoryPolls(shards);
         rewind = new DirectoryRewind(shards, sync);
+        lostMoves = new LostMoves(shards, sync);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
                 directoryReads, archiver, rollCalls, polls, rewind);
         vouching = new Vouching(shards, flusher, proofs, boot);
@@ -172,6 +175,7 @@ public final class Engine {
         loop.runDeferred();
         requestHandler.tick(shards, flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
+        rewind.tick();
         directoryReads.tick();
         directoryWriter.tick();
         endorser.review();
@@ -191,7 +195,7 @@ public final class Engine {
             vouching.eachSecond();
             recoveries.eachSecond();
             polls.eachSecond();
-            rewind.eachSecond();
+            lostMoves.eachSecond();
             shards.host.succession.eachSecond();
         }
         return due;

@@ -386,7 +386,11 @@ public final class Node implements NodeContext, AutoCloseable {
                 || reported instanceof FallBack.RestartException)) {
             cause.printStackTrace();
         }
-        alarms().raise("stopping: " + (reported instanceof IOException ? reported.getMessage() : reported));
+        if (reported instanceof FallBack.RestartException) {
+            alarms().log("restarting, since " + reported.getMessage());
+        } else {
+            alarms().raise("stopping: " + (reported instanceof IOException ? reported.getMessage() : reported));
+        }
         // Closing waits for the threads that report deaths. Closed links start the failover at once.
         Thread.ofPlatform().name("hawser-stop").daemon().start(() -> {
             stopped.completeExceptionally(Objects.requireNonNull(reported));

@@ -80,7 +80,8 @@ public final class NodeVouch extends AdminCommand {
         var _ = admin.authority();
         running.forEach(node -> admin.calls().announce(node, Admin.actor(), "accept the loss on node " + node));
         List<RecoveryRecord> made = new Salvage(admin, adminProfile(), terminal(), status,
-                new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds))
+                new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds),
+                this::show)
                 .run();
         for (int node : running) {
             int replicas = (int) made.stream().filter(record -> record.founders().contains(node)).count();
@@ -105,12 +106,21 @@ public final class NodeVouch extends AdminCommand {
                 .collect(Collectors.toCollection(TreeSet::new));
         if (!emptied.isEmpty()) {
             new Salvage(admin, adminProfile(), terminal(), status, Salvage.Consent.withoutTheSilent(emptied),
-                    Duration.ofSeconds(seconds))
+                    Duration.ofSeconds(seconds), this::show)
                     .run();
         }
         if (!mayServe(status.shard(Shards.DIRECTORY))
                 || !admin.record(new Change.Remark("vouch for " + Names.nodes(new TreeSet<>(nodes))))) {
             noteUnlisted();
+        }
+    }
+
+    /** After a real run, the results are the nodes' lines. */
+    private void show(Salvage.Step step) {
+        if (dryRun) {
+            print(step, step.describe());
+        } else {
+            terminal().note(step.describe());
         }
     }
 

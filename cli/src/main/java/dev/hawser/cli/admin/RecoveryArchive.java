@@ -7,10 +7,12 @@ import dev.hawser.admin.NodeStatus;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** The archive's recovery records, by way of the nodes with the best copy of the directory. Without an archive there are none. */
 final class RecoveryArchive {
@@ -54,6 +57,22 @@ final class RecoveryArchive {
                 .flatMap(reply -> WireReader.leading(reply, in -> in.list(Integer.MAX_VALUE, RecoveryRecord::read))
                         .stream())
                 .collect(Collectors.groupingBy(RecoveryRecord::shard));
+    }
+
+    /** Has a node apply the orders that only the archive has. Returns why it could not, or an empty text. */
+    String takeOrders() {
+        return nodes.isEmpty()
+                ? ""
+                : new String(call(RecoveryArchiveOperations.ORDERS, new byte[0]), StandardCharsets.UTF_8);
+    }
+
+    /** By shard, the last entry that a certificate of any history covers. */
+    Map<Integer, Long> ends(List<Integer> shards) {
+        List<Long> ends = inBatches(RecoveryArchiveOperations.ENDS, shards, Shards::write).stream()
+                .flatMap(reply -> WireReader.leading(reply, in -> in.list(shards.size(), WireReader::number)).stream())
+                .toList();
+        return IntStream.range(0, Math.min(ends.size(), shards.size())).boxed()
+                .collect(Collectors.toMap(shards::get, ends::get));
     }
 
     /** Returns once the store has given each back. Throws {@link CliException} if it fails. */

@@ -28,8 +28,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers shards: it halts their replicas, signs a record of where each goes on, archives that, and hands it over. The directory
@@ -57,7 +59,33 @@ final class Salvage {
         }
     }
 
+    /**
+     * Where a shard goes on.
+     *
+     * @param archivedEntry the last that the archive has, of any history
+     * @param history null in a dry run
+     */
+    record Step(int shard, int node, long lastEntry, long archivedEntry, @Nullable String history) {
+        static Step of(RecoveryPlan plan, Map<Integer, Long> archived, @Nullable String history) {
+            return new Step(plan.shard(), plan.source(), plan.chosen().last().index(),
+                    archived.getOrDefault(plan.shard(), 0L),
+                    history);
+        }
+
+        String describe() {
+            return (history == null ? "Would recover " : "Recovered ") + Names.shards(List.of(shard))
+                    + (lastEntry == 0
+                            ? " with no entries, since no copy is left"
+                            : " from entry " + lastEntry + " on node " + node)
+                    + (history == null ? "." : ", as history " + history + ".")
+                    + (archivedEntry > lastEntry
+                            ? " The archive has entries through " + archivedEntry + ", which only a restore keeps."
+                            : "");
+        }
+    }
+
     private final Path profile;
+    private final Consumer<Step> report;
     private final Terminal terminal;
     private final Consent consent;
     private final Deadline deadline;
@@ -69,7 +97,9 @@ final class Salvage {
     private Admin admin;
     private ClusterStatus status;
 
-    Salvage(Admin admin, Path profile, Terminal terminal, ClusterStatus status, Consent consent, Duration patience) {
+    Salvage(Admin admin, Path profile, Terminal terminal, ClusterStatus status, Consent consent, Duration patience,
+            Consumer<Step> report) {
+        this.report = report;
         this.admin = admin;
         this.terminal = terminal;
         this.status = status;
@@ -87,6 +117,9 @@ final class Salvage {
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
             var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
+            if (directoryIsDue && !consent.putBack && !consent.dryRun) {
+                keepArchivedOrders();
+            }
             status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), consent.putBack,
                     consent.dryRun).align(status, nodes);
         }
@@ -100,6 +133,17 @@ final class Salvage {
             }
         }
         return recoverAll();
+    }
+
+    /** The archive gets each order within seconds, so with it no move or revocation need be given up. */
+    private void keepArchivedOrders() {
+        String trouble = consent.withoutArchive || ArchiveSummary.of(status).location() == null
+                ? "no archive is used"
+                : new RecoveryArchive(admin, status).takeOrders();
+        if (!trouble.isEmpty()) {
+            terminal.note("Orders that no running node has are lost, since " + trouble
+                    + ". Check with `hawser audit` that your last revocations are in force.");
+        }
     }
 
     private List<RecoveryRecord> recoverAll() throws InterruptedException {
@@ -139,7 +183,8 @@ final class Salvage {
                 ? emptied
                 : status.couldStillSave(shard).stream().filter(node -> !isAccepted(node)).toList();
         if (!unnamed.isEmpty()) {
-            leave(shard.id(), "the disks of " + Names.nodes(unnamed) + " may have more; start them, or name them too");
+            leave(shard.id(), "the disks of " + Names.nodes(unnamed)
+                    + " may have more; start them, or make sure that they are stopped and name them too");
         }
         return unnamed.isEmpty();
     }
@@ -156,11 +201,12 @@ final class Salvage {
     private void recover(List<Integer> due) throws InterruptedException {
         RecoveryCalls calls = new RecoveryCalls(admin);
         requireThisRelease(holders(due));
-        List<RecoveryPlan> plans = plan(due, calls.copies(holders(due), due));
+        List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due)));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
         Map<Integer, List<RecoveryRecord>> archived = archived(shards);
+        Map<Integer, Long> ends = consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
         if (consent.dryRun || shards.isEmpty()) {
-            plans.forEach(plan -> terminal.note("Would recover " + describe(plan) + "."));
+            plans.forEach(plan -> report.accept(Step.of(plan, ends, null)));
             return;
         }
         reseat(plans.stream().filter(plan -> !plan.canElect()).map(RecoveryPlan::reseating).toList());
@@ -186,16 +232,21 @@ final class Salvage {
         }
         calls.found(command, nodes, List.copyOf(records.keySet()));
         made.addAll(records.keySet());
-        records.forEach((record, plan) -> terminal
-                .note("Recovered " + describe(plan) + ", as history " + RecoveryRecord.name(record.id()) + "."));
+        records.values().forEach(plan -> report.accept(Step.of(plan, ends, RecoveryRecord.name(history))));
     }
 
-    private static String describe(RecoveryPlan plan) {
-        long index = plan.chosen().last().index();
-        return Names.shards(List.of(plan.shard()))
-                + (index == 0
-                        ? " with no entries, since no copy is left"
-                        : " from entry " + index + " on node " + plan.source());
+    /** A log with a move that the directory has lost is of no use until that is ordered again, and may then need no recovery. */
+    private List<RecoveryPlan> withoutLostMoves(List<RecoveryPlan> plans) throws InterruptedException {
+        List<Change.Place> moves = plans.stream().flatMap(plan -> plan.lostMoves().stream()).toList();
+        boolean orders = !moves.isEmpty() && !consent.dryRun && status.shard(Shards.DIRECTORY).serving();
+        if (orders) {
+            admin.awaitSpread(admin.order(moves));
+        }
+        moves.forEach(move -> leave(move.shard(), "the directory had lost a move, which "
+                + (orders
+                        ? "is now ordered again; see `hawser status` in a few seconds"
+                        : "this command orders again once that serves")));
+        return plans.stream().filter(plan -> plan.lostMoves().isEmpty()).toList();
     }
 
     /** The nodes that answer, and have or should have any of these shards. */

@@ -5,6 +5,7 @@ import static dev.hawser.cli.admin.Vaults.archiving;
 import static dev.hawser.cli.admin.Vaults.flush;
 import static dev.hawser.cli.admin.Vaults.restore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
@@ -74,6 +75,23 @@ class ArchivedLossTest {
             awaitRecovered(cluster);
             cluster.stop(1, 2, 3);
             cluster.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
+        }
+    }
+
+    @Test
+    void aRevocationThatOnlyTheArchiveHasStaysInForce() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            String key = cluster.ok("tenant create ended --json").json().get("key").asText();
+            archiveWithout(cluster, 3);
+            cluster.ok("credential revoke " + key);
+            flush(cluster);
+            loseDisks(cluster, 1, 2);
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("node vouch --accept-loss 1 2`");
+            assertTrue(
+                    cluster.ok("node vouch --accept-loss 1 2 --dry-run").out().contains("which only a restore keeps"));
+            cluster.ok("node vouch --accept-loss 1 2");
+            assertNull(cluster.running(1).engine().directory().authenticate(key));
         }
     }
 

@@ -117,7 +117,7 @@ class LostMajorityTest {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             stopNode3(cluster);
             loseTheOtherDisks(cluster);
-            assertTrue(cluster.ok("node vouch --accept-loss 1 2 --dry-run").err().contains("Would recover shard 0"));
+            assertTrue(cluster.ok("node vouch --accept-loss 1 2 --dry-run").out().contains("Would recover shard 0"));
             AtomicInteger calls = new AtomicInteger();
             cluster.replace(3, RecoveryOperations.FOUND, honest -> (credential, call) -> calls.incrementAndGet() != 2
                     ? honest.call(credential, call)

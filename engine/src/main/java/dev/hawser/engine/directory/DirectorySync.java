@@ -92,6 +92,16 @@ public final class DirectorySync {
         return stored.history();
     }
 
+    /** How far the copy has come, or the search for the way to its pin. */
+    public long reached() {
+        return chain.after();
+    }
+
+    /** Applies those of the archive's deltas that follow the copy. A pin that they do not lead to may be one that is lost. */
+    public void takeArchived(List<Delta> deltas) {
+        var _ = accept(deltas.stream().takeWhile(delta -> !endsOwnEra(delta)).toList());
+    }
+
     StoredDeltas stored() {
         return stored;
     }

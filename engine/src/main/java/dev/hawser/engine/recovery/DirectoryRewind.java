@@ -1,6 +1,8 @@
 package dev.hawser.engine.recovery;
 
 import dev.hawser.engine.directory.DirectorySync;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -9,42 +11,71 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
- * A node that was away while the directory was recovered may have applied entries that were given up, and could never follow it
- * again. It gives up its copy once most of its peers show that theirs are in another history, unless its own has replaced that one.
+ * A node that was away while the directory was recovered may have applied entries that were given up, or have pinned one. It could
+ * never follow the directory again, and may hold shards by moves that never happened. So it gives its copy up once all its ways to the
+ * directory's leader are through peers of another history. That history is served, and its own is not.
  */
 public final class DirectoryRewind {
-    private record Shown(RecoveryRecord history, long at) {}
-
     private final ShardSet shards;
     private final Loop loop;
+    private final FailureDetector failureDetector;
     private final DirectorySync sync;
-    private final Map<Integer, Shown> shown = new TreeMap<>();
+    /** By peer, when it last showed another history, and when it was last shown this node's. */
+    private final Map<Integer, Long> shownBy = new TreeMap<>();
+    private final Map<Integer, Long> shownTo = new TreeMap<>();
+    private long reached;
+    /** When the copy last came further, or no peer showed another history. */
+    private long advancedAt;
     private boolean givingUp;
 
     public DirectoryRewind(ShardSet shards, DirectorySync sync) {
         this.shards = shards;
         loop = shards.loop;
+        failureDetector = shards.failureDetector;
         this.sync = sync;
+        advancedAt = loop.now();
     }
 
-    public void eachSecond() {
+    public void tick() {
+        shownBy.values().removeIf(at -> loop.now() - at > loop.timeouts.request());
+        shownTo.values().removeIf(at -> loop.now() - at > loop.timeouts.retry());
+        advancedAt = shownBy.isEmpty() || sync.reached() > reached ? loop.now() : advancedAt;
+        reached = Math.max(reached, sync.reached());
+        if (!sync.history().equals(RecoveryRecord.NONE)) {
+            show(sync.history());
+        }
         followOwnReplica();
-        shown.values().removeIf(each -> loop.now() - each.at > loop.timeouts.stragglers());
-        if (sync.hasAllDeltas() && !sync.history().equals(RecoveryRecord.NONE)) {
-            shards.failureDetector.peers(heartbeat -> !shards.failureDetector.holdsDirectoryOf(heartbeat))
-                    .forEach(peer -> shards.host.send(peer, new Message.DirectoryHistory(sync.history())));
+    }
+
+    private void show(RecoveryRecord history) {
+        Predicate<Heartbeat> follows = heartbeat -> heartbeat.directoryVersion() > history.from().index()
+                && failureDetector.holdsDirectoryOf(heartbeat);
+        int hops = failureDetector.directoryHops();
+        if (hops == 0 || !failureDetector.peers(follows.and(heartbeat -> heartbeat.directoryHops() < hops)).isEmpty()) {
+            failureDetector.peers(follows.negate()).stream()
+                    .filter(peer -> shownTo.putIfAbsent(peer, loop.now()) == null)
+                    .forEach(peer -> shards.host.send(peer, new Message.DirectoryHistory(history)));
         }
     }
 
     public void onShown(int from, RecoveryRecord history) {
-        shown.put(from, new Shown(history, loop.now()));
-        if (!sync.history().replaces(history.id()) && isShownByMost(history)) {
-            rewind(history, 0);
+        Heartbeat sender = failureDetector.of(from);
+        if (sender == null || history.equals(sync.history()) || sync.history().replaces(history.id())) {
+            return;
+        }
+        shownBy.put(from, loop.now());
+        List<Integer> nearest = failureDetector.peers(heartbeat -> heartbeat.directoryHops() <= sender.directoryHops());
+        // A pin shows no fork, and nor does a short copy that parted from the other in a put-back.
+        boolean stuck = loop.now() - advancedAt > 2 * loop.timeouts.stragglers();
+        if (failureDetector.directoryHops() > 0 && shownBy.keySet().containsAll(nearest)
+                && (hasForked(history) || stuck)) {
+            rewind(history);
         }
     }
 
@@ -52,25 +83,30 @@ public final class DirectoryRewind {
     private void followOwnReplica() {
         HostedShard own = shards.get(Shards.DIRECTORY);
         RecoveryRecord history = own == null ? RecoveryRecord.NONE : own.replica.log().committedHistory();
-        if (history.replaces(sync.history().id()) && loop.directory.hasApplied(Shards.DIRECTORY, history.from())) {
-            rewind(history, history.from().index());
+        if (history.replaces(sync.history().id()) && holdsTheChoice(history) && hasForked(history)) {
+            rewind(history);
         }
     }
 
-    private void rewind(RecoveryRecord history, long kept) {
+    private boolean hasForked(RecoveryRecord history) {
+        return sync.hasAllDeltas() && loop.directory.version() > history.sharesThrough(sync.history());
+    }
+
+    private boolean holdsTheChoice(RecoveryRecord history) {
+        return loop.directory.hasApplied(Shards.DIRECTORY, history.from());
+    }
+
+    private void rewind(RecoveryRecord history) {
+        if (givingUp) {
+            return;
+        }
+        givingUp = true;
+        List.copyOf(shards.all()).forEach(shard -> shards.restart(shard, shard.replica.hardState()).halt());
         long shared = history.sharesThrough(sync.history());
-        if (!givingUp && sync.hasAllDeltas() && loop.directory.version() > shared) {
-            givingUp = true;
-            loop.directory.audit().stream().filter(order -> order.index() > shared && order.refusal() == null)
-                    .forEach(order -> loop.platform.log("a recovery gave up this order: " + order.summary()));
-            loop.offload(() -> giveUp(history.from(), kept), done -> givingUp = done);
-        }
-    }
-
-    private boolean isShownByMost(RecoveryRecord history) {
-        Set<Integer> peers = loop.directory.peersOf(loop.self()).keySet();
-        return 2 * peers.stream().map(shown::get).filter(each -> each != null && each.history.equals(history))
-                .count() > peers.size();
+        loop.directory.audit().stream().filter(order -> order.index() > shared && order.refusal() == null)
+                .forEach(order -> loop.platform.log("a recovery gave up this order: " + order.summary()));
+        long kept = holdsTheChoice(history) ? history.from().index() : 0;
+        loop.offload(() -> giveUp(history.from(), kept), done -> givingUp = done);
     }
 
     private boolean giveUp(LogPosition pin, long kept) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +68,12 @@ public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy>
             // No later restore could take a history that lacks the era's first entry.
             throw new RefusedException("no copy is left of what the last restore began; restore the cluster again");
         }
+        if (plan.chosen().configuration().target() > placement.ordered() + plan.lostMoves().size()
+                || !plan.lostMoves().stream().flatMap(move -> move.voters().stream()).allMatch(topology::hasNode)) {
+            throw new RefusedException(
+                    "its best copy has made moves that the directory has lost, and that cannot be ordered"
+                            + " again; restore the cluster, or add `--from N` for a node with a copy from before them");
+        }
         return plan;
     }
 
@@ -112,6 +119,16 @@ public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy>
     /** The nodes in reach that the directory gives a part in the shard. */
     public List<Integer> founders() {
         return copies.keySet().stream().filter(placement::hosts).sorted().toList();
+    }
+
+    /** The next generations that the chosen log names, and the directory does not. */
+    public List<Change.Place> lostMoves() {
+        Configuration newest = chosen().configuration();
+        return IntStream.rangeClosed(placement.ordered() + 1, newest.target())
+                .takeWhile(next -> next == newest.generation() || next == newest.target())
+                .mapToObj(next -> new Change.Place(shard, next - 1,
+                        next == newest.target() ? newest.incoming() : newest.voters()))
+                .toList();
     }
 
     /** Whether the founders can elect the source. If not, {@link #reseating} must be ordered first. */

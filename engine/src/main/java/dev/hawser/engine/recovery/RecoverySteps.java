@@ -6,6 +6,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
@@ -54,6 +55,10 @@ public final class RecoverySteps {
     public DirectoryCopy directoryCopy() {
         return new DirectoryCopy(loop.directory.position(), sync.history(), loop.directory.pinned(),
                 sync.hasAllDeltas());
+    }
+
+    public void takeArchived(List<Delta> deltas) {
+        sync.takeArchived(deltas);
     }
 
     /** Of those shards that this node holds, or has kept since they moved away. */

@@ -11,6 +11,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,8 @@ public final class FormerReplicas {
         return spare;
     }
 
-    private boolean hasLeader(HostedShard shard) {
+    /** Whether one of the members that the directory names is heard to lead. */
+    public boolean hasLeader(HostedShard shard) {
         return members(shard).stream().map(failureDetector::of).anyMatch(heartbeat -> leads(heartbeat, shard.id));
     }
 
@@ -72,10 +74,12 @@ public final class FormerReplicas {
         return List.copyOf(kept.values());
     }
 
-    /** The nodes that must be heard for this, with their peer addresses. */
-    Map<Integer, String> peers() {
+    /** The nodes that must be heard for this, and for replicas whose move the directory lacks, with their peer addresses. */
+    Map<Integer, String> peers(List<HostedShard> hosted) {
         Map<Integer, String> peers = new TreeMap<>();
-        kept.values().stream().flatMap(shard -> members(shard).stream()).map(loop.directory.topology()::node)
+        Stream.concat(kept.values().stream(),
+                hosted.stream().filter(shard -> !loop.directory.hosts(shard.id, loop.self())))
+                .flatMap(shard -> members(shard).stream()).map(loop.directory.topology()::node)
                 .filter(node -> !node.removed()).map(NodeEntry::spec)
                 .forEach(node -> peers.put(node.id(), node.peer()));
         return peers;

@@ -134,7 +134,7 @@ public final class ShardSet implements ShardsView {
 
     /** Names the peers that this node wants links to. */
     public void connect() {
-        Map<Integer, String> peers = former.peers();
+        Map<Integer, String> peers = former.peers(all());
         peers.putAll(loop.directory.peersOf(loop.self()));
         loop.platform.connect(peers);
     }

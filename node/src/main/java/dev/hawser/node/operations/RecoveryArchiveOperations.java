@@ -8,10 +8,16 @@ import dev.hawser.archive.catalog.RecoveryItem;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.history.ArchiveHealth;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.ForkException;
+import dev.hawser.restore.HistoryChoice;
+import dev.hawser.restore.RestoreException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +26,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 
 /** Reads and writes the archive's recovery records for the command, whose machine may have no way to the store. */
-final class RecoveryArchiveOperations {
+public final class RecoveryArchiveOperations {
+    public static final String ORDERS = "recovery-archived-orders";
+    public static final String ENDS = "recovery-archived-ends";
     private static final int CALLS_AT_ONCE = 32;
 
     private final Engine engine;
@@ -35,6 +43,31 @@ final class RecoveryArchiveOperations {
                 (_, call) -> archive.withCatalog(catalog -> read(catalog, items(call, Shards::read))));
         operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
+        operations.registerForAuthority(ORDERS, (_, _) -> archive.withCatalog(archive::takeOrders));
+        operations.registerForAuthority(ENDS,
+                (_, call) -> archive.withCatalog(catalog -> ends(catalog, items(call, Shards::read))));
+    }
+
+    /** Brings this node's copy of the directory as far as the archive's. Returns why it could not, or an empty text. */
+    private byte[] takeOrders(Catalog catalog) {
+        try {
+            List<Delta> deltas = EraChoice.read(catalog.store(), engine.directory().cluster(),
+                    new HistoryChoice(EraChoice.number(catalog.era()), List.of(), null)).deltas();
+            return engine.recover(steps -> {
+                steps.takeArchived(deltas);
+                return new byte[0];
+            }).join();
+        } catch (RestoreException failure) {
+            return String.valueOf(failure instanceof ForkException fork ? fork.fork() : failure.getMessage())
+                    .getBytes(StandardCharsets.UTF_8);
+        }
+    }
+
+    private static byte[] ends(Catalog catalog, List<Integer> shards) {
+        return new WireWriter().list(shards.stream()
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE,
+                        shard -> catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L)))
+                .toList(), (end, out) -> out.number(end)).toBytes();
     }
 
     private static <T> List<T> items(Request.Call call, Function<WireReader, T> read) {

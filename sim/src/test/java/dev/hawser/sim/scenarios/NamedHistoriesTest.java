@@ -221,6 +221,38 @@ class NamedHistoriesTest {
         });
     }
 
+    /** C misses the move of the shard to D, E and F, who are stopped while it and the directory are recovered from C. */
+    @Test
+    void theFarSideOfALostMoveStopsServingAndSetsItsCopyAside() {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            List<Machine> far = s.nodes.subList(3, 6);
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
+            s.recover();
+            s.run(2 * SECOND);
+            s.endChecks();
+            s.endsDown();
+            LogPosition known = s.c.boot().engine().directory().position();
+            s.c.kill();
+            s.moveAndWait(far.toArray(Machine[]::new));
+            s.commit();
+            s.run(2 * SECOND);
+            far.forEach(Machine::kill);
+            for (Machine lost : List.of(s.a, s.b)) {
+                lost.wipe();
+                lost.giveUpDirectory(known, 0);
+            }
+            s.c.start();
+            s.run(5 * SECOND);
+            s.acceptLoss(DIRECTORY);
+            s.acceptLoss(0);
+            s.commit(s.a, s.b, s.c);
+            far.forEach(Machine::start);
+            s.never(20 * SECOND, "the shard is served twice",
+                    () -> far.stream().anyMatch(node -> s.replica(node) != null && s.replica(node).answers()));
+            assertTrue(far.stream().allMatch(node -> s.replica(node) == null && node.setAside.size() >= 2));
+        });
+    }
+
     @Test
     void aNodeWithOrdersThatWereGivenUpFollowsTheDirectoryAgain() {
         Stage.play(s -> {
