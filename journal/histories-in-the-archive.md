@@ -48,3 +48,5 @@ With every data folder put back, the members agree, and only the archive knows b
 - A cursor now lists its histories once, in 32 bits each, and spends at most a byte on each shard for up to 128 of them. One command gives all its shards one id for that reason.
 - A reader of an unknown history starts that shard again. So does one that was lost in a put-back, since the shard may have served before the command named it, and
   the signed position is then later than the real parting. `Fork.exact` says which.
+- **A wrong guess.** An accepted loss was at first taken to part exactly at the signed position. A model tester recovered from a leader that had died with ten uncommitted entries,
+  which the others had replaced, and a reader skipped those ten. The record now also holds that log's commit. The seeds had missed it, since none left a leader such a tail.

@@ -8,6 +8,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
@@ -49,8 +50,8 @@ public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta
     }
 
     private boolean isKept(RecoveryRecord recovery, int count) {
-        long last = deltas.get(count - 1).entries().getLast().index();
-        return last <= recovery.from().index() && Recoveries.keeps(recovery, historyAfter(count), last);
+        LogPosition last = deltas.get(count - 1).entries().getLast().position();
+        return last.index() <= recovery.from().index() && Recoveries.keeps(recovery, historyAfter(count), last);
     }
 
     ArchivedDirectory orDamagedBy(@Nullable String problem) {

@@ -89,7 +89,7 @@ public final class EraChoice {
                     own.stream().map(ArchivedDirectory::directory).toList());
             damage.put(catalog, recoveries.damage());
             recoveries.unproven().stream().filter(recovery -> !own.stream()
-                    .allMatch(each -> Recoveries.keeps(recovery, each.history(), each.directory().version())))
+                    .allMatch(each -> Recoveries.surelyKeeps(recovery, each.history(), each.directory().position())))
                     .forEach(recovery -> rivals.add(HistoryChoice.Branch.unproven(
                             own.stream().map(each -> each.keptBy(recovery))
                                     .max(Comparator.comparingLong(each -> each.directory().version())).orElseThrow(),

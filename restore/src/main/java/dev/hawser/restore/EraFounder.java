@@ -206,7 +206,9 @@ public final class EraFounder {
         }
         // Cursors of the other branch bear this history's name, and must not go on from the cut.
         Id128 id = Id128.of(Sha256.of(Domain.RECOVERY.begin().number(term)));
-        return history.fork(cut.shard(), new RecoveryRecord.Fork(id, cut.end(), false), List.of(), List.of())
+        return history
+                .fork(cut.shard(), new RecoveryRecord.Fork(id, cut.end(), cut.end().index(), false), List.of(),
+                        List.of())
                 .signed(cluster, authority, authorityKey);
     }
 

@@ -5,11 +5,13 @@ import dev.hawser.archive.catalog.RecoveryItem;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +54,19 @@ record Recoveries(List<RecoveryRecord> unproven, @Nullable String damage) {
                 "no authority that the archived directory knows has signed this recovery");
     }
 
-    /** Whether a recovery keeps the entry that an earlier history has at an index. */
-    static boolean keeps(RecoveryRecord recovery, RecoveryRecord earlier, long index) {
-        int shared = earlier.forks().size();
+    /** Whether a recovery is sure to keep an entry of an earlier history. */
+    static boolean surelyKeeps(RecoveryRecord recovery, RecoveryRecord earlier, LogPosition entry) {
+        return allForksSince(earlier, recovery, fork -> entry.index() <= fork.shared() || entry.equals(fork.from()));
+    }
+
+    /** The same, but for a shard that served between a put-back and its command, which the record does not show. */
+    static boolean keeps(RecoveryRecord recovery, RecoveryRecord earlier, LogPosition entry) {
+        return allForksSince(earlier, recovery, fork -> entry.index() <= fork.committed() || entry.equals(fork.from()));
+    }
+
+    private static boolean allForksSince(RecoveryRecord earlier, RecoveryRecord recovery,
+            Predicate<RecoveryRecord.Fork> keeps) {
         return recovery.keptOf(earlier.id()) != null
-                && recovery.forks().stream().skip(shared).allMatch(fork -> index <= fork.from().index());
+                && recovery.forks().stream().skip(earlier.forks().size()).allMatch(keeps);
     }
 }

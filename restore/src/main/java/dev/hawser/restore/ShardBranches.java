@@ -83,7 +83,8 @@ final class ShardBranches {
     private End choose(List<Chain> chains, Consumer<String> notes) {
         Recoveries recoveries = certificates.recoveries(catalog, chains.stream().map(this::history).toList());
         List<RecoveryRecord> rivals = recoveries.unproven().stream().filter(recovery -> !chains.stream()
-                .allMatch(chain -> Recoveries.keeps(recovery, history(chain), chain.tip.through()))).toList();
+                .allMatch(chain -> Recoveries.surelyKeeps(recovery, history(chain), chain.tip.statement().end())))
+                .toList();
         if (chains.size() + rivals.size() < 2) {
             return new End(chains.isEmpty() ? null : chains.getFirst().tip, false, recoveries.damage());
         }
@@ -114,7 +115,7 @@ final class ShardBranches {
                 .filter(chain -> recovery.from().index() > 0 && chain.holds(recovery.from())).toList();
         return Fetch.patiently(() -> soundThrough(recovery.from().index()).filter(certificate -> {
             Base base = certificates.soundBase(certificate);
-            return base != null && Recoveries.keeps(recovery, base.history(), certificate.through())
+            return base != null && Recoveries.keeps(recovery, base.history(), base.end())
                     && holding.stream().allMatch(chain -> chain.holds(base.end()));
         }).findFirst());
     }

@@ -386,7 +386,11 @@ public final class Worker implements AutoCloseable {
     private Cursor adopt(Positions.Held held) {
         String text = held.saved().cursor();
         if (text == null && founded != 0) {
-            throw refusal(ErrorCode.VERSION_CONFLICT, "the group's position was deleted, so this worker stops");
+            // A deletion is itself a save.
+            throw held.saved().version() < founded
+                    ? refusal(ErrorCode.LOST_IN_RESTORE,
+                            "a restore or a recovery lost the group's position; join the group anew")
+                    : refusal(ErrorCode.VERSION_CONFLICT, "the group's position was deleted, so this worker stops");
         }
         Cursor saved = parse(text == null && group.fromEnd() ? feeds.end(group.scope()) : text);
         Roster now = held.roster();

@@ -445,6 +445,14 @@ class WorkerTest extends GroupFixture {
     }
 
     @Test
+    void aGroupThatARecoveryLostIsNotCalledDeleted() {
+        Worker worker = join();
+        saves.clear();
+        assertEquals(ErrorCode.LOST_IN_RESTORE,
+                assertThrows(HawserException.class, worker::save).code());
+    }
+
+    @Test
     void onceProbesHaveComeLateASlowPageIsFetchedOnlyOnce() {
         Worker worker = join();
         String stream = shards.streamOn(worker.shards().get(0));

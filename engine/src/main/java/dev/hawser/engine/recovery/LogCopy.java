@@ -14,24 +14,28 @@ import dev.hawser.wire.WireWriter;
  *
  * @param history the one that the replica is in
  * @param madeIn that of its last entry
+ * @param commit through which it is known to be committed in that history
  * @param configuration its newest
  * @param generation the newest that it has committed
  */
-public record LogCopy(int shard, RecoveryRecord history, RecoveryRecord madeIn, LogPosition last,
+public record LogCopy(int shard, RecoveryRecord history, RecoveryRecord madeIn, LogPosition last, long commit,
         Configuration configuration, int generation, boolean lostData) {
     static LogCopy of(Replica replica) {
         RaftLog log = replica.log();
-        return new LogCopy(replica.shard(), replica.history(), log.history(), log.last(), log.configuration(),
+        // A founder may commit the chosen log's tail before it has an entry of the new history.
+        long commit = Math.min(log.committed().index(), replica.history().sharesThrough(log.history()));
+        return new LogCopy(replica.shard(), replica.history(), log.history(), log.last(), commit, log.configuration(),
                 log.committedConfiguration().generation(), replica.hardState().lostData());
     }
 
     public void write(WireWriter out) {
-        configuration.write(last.write(madeIn.writeOptional(history.writeOptional(Shards.write(shard, out)))));
+        configuration.write(
+                last.write(madeIn.writeOptional(history.writeOptional(Shards.write(shard, out)))).number(commit));
         out.number(generation).bool(lostData);
     }
 
     public static LogCopy read(WireReader in) {
         return new LogCopy(Shards.read(in), RecoveryRecord.readOptional(in), RecoveryRecord.readOptional(in),
-                LogPosition.read(in), Configuration.read(in), in.smallNumber(), in.bool());
+                LogPosition.read(in), in.number(), Configuration.read(in), in.smallNumber(), in.bool());
     }
 }

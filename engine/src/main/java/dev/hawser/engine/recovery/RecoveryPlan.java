@@ -154,7 +154,7 @@ public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy>
     public RecoveryRecord record(Id128 id, boolean exact, List<RecoveryRecord> archived) {
         Stream<RecoveryRecord> seen = copies.values().stream()
                 .flatMap(copy -> Stream.of(copy.history(), copy.madeIn()));
-        return chosen().madeIn().fork(shard, new RecoveryRecord.Fork(id, chosen().last(), exact),
+        return chosen().madeIn().fork(shard, new RecoveryRecord.Fork(id, chosen().last(), chosen().commit(), exact),
                 Stream.concat(seen, archived.stream()).toList(), founders());
     }
 }

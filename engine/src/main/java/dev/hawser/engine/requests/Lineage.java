@@ -37,9 +37,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
             for (int recoveries = 0; recoveries <= forks.size(); recoveries++) {
                 if (name(restores, recoveries) == seen.history()) {
                     long kept = keptSince(restores, recoveries);
-                    return forks.stream().skip(recoveries).allMatch(RecoveryRecord.Fork::exact)
-                            ? loss(seen, kept, kept)
-                            : loss(seen, 0, 0);
+                    return loss(seen, kept, kept);
                 }
             }
         }
@@ -48,7 +46,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
 
     private long keptSince(int restores, int recoveries) {
         return LongStream.concat(eras.all().stream().skip(restores).mapToLong(era -> era.cut(shard).index()),
-                forks.stream().skip(recoveries).mapToLong(fork -> fork.from().index())).min().orElse(Long.MAX_VALUE);
+                forks.stream().skip(recoveries).mapToLong(RecoveryRecord.Fork::shared)).min().orElse(Long.MAX_VALUE);
     }
 
     private Reply.@Nullable Failure loss(Anchor seen, long kept, long shared) {

@@ -13,6 +13,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Resource;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.NotInMemoryException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,10 @@ final class Reads {
     private static final long PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(Request.Feed.PROOF_AGE_MILLIS);
     /** Even a read of one event may take a megabyte, so a payer with more reads than this waits for its turn. */
     private static final int FEW_READS = 32;
+    private static final Reply.Failure TOKEN_NOT_REACHED = Reply.Failure.of(ErrorCode.BEHIND,
+            "this replica has not reached the token's entry");
+    private static final Reply.Failure TOKEN_GIVEN_UP = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
+            "the token names an entry that a recovery gave up; append its events again, with the same ids");
 
     /** @param currentAt the page may say that nothing is new only if nothing was, anywhere, at this time */
     private record FeedRead(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant,
@@ -55,7 +60,7 @@ final class Reads {
             Pages.serve(shard, set, pending, _ -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
             loop.post(() -> whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
-                    () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry")));
+                    () -> onTokenNotReached(shard, pending, own, serve)));
         }
     }
 
@@ -79,9 +84,29 @@ final class Reads {
         if (!Pages.BAD_TOKEN.equals(reply)) {
             return reply;
         }
-        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> pending.answer(reply),
-                shard::refusal));
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
+                () -> pending.answer(wasRecovered(shard) ? TOKEN_GIVEN_UP : reply), shard::refusal));
         return null;
+    }
+
+    /** After a recovery, the token's entry may never come. */
+    private void onTokenNotReached(HostedShard shard, PendingRead pending, Token token, Runnable serve) {
+        if (wasRecovered(shard)) {
+            afterQuorumRead(shard, pending, loop.timeouts.queueing(),
+                    () -> {
+                        if (shard.committed() >= token.position().index()) {
+                            serve.run();
+                        } else {
+                            pending.answer(shard.isDropped() ? TOKEN_NOT_REACHED : TOKEN_GIVEN_UP);
+                        }
+                    }, () -> TOKEN_NOT_REACHED);
+        } else {
+            pending.answer(TOKEN_NOT_REACHED);
+        }
+    }
+
+    private static boolean wasRecovered(HostedShard shard) {
+        return !shard.replica.history().equals(RecoveryRecord.NONE);
     }
 
     private Pages pages(History history) {

@@ -25,7 +25,8 @@ class LineageTest {
     }
 
     private static Lineage recovered(Lineage before, long random, long from, boolean exact) {
-        RecoveryRecord.Fork fork = new RecoveryRecord.Fork(new Id128(random, 0), new LogPosition(1, from, Hash.ZERO),
+        RecoveryRecord.Fork fork = new RecoveryRecord.Fork(new Id128(random, 0),
+                new LogPosition(1, from + 5, Hash.ZERO), from,
                 exact);
         return new Lineage(before.eras(), 0, Stream.concat(before.forks().stream(), Stream.of(fork)).toList());
     }

@@ -37,11 +37,17 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
      *
      * @param id random
      * @param from the last entry that it kept of the history before
-     * @param exact false if the log may have parted from that history earlier, as one that was put back and then served has
+     * @param committed through which that log was known to be committed. The history may have replaced the entries after it.
+     * @param exact false if the log may have parted from that history even earlier, as one that was put back and then served has
      */
-    public record Fork(Id128 id, LogPosition from, boolean exact) {
+    public record Fork(Id128 id, LogPosition from, long committed, boolean exact) {
         public Fork(Id128 id, LogPosition from) {
-            this(id, from, true);
+            this(id, from, from.index(), true);
+        }
+
+        /** Through which the two histories surely have the same entries. */
+        public long shared() {
+            return exact ? committed : 0;
         }
     }
 
@@ -98,7 +104,7 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
     public long sharesThrough(RecoveryRecord other) {
         return Stream.concat(forks.stream(), other.forks.stream())
                 .filter(fork -> !forks.contains(fork) || !other.forks.contains(fork))
-                .mapToLong(fork -> fork.from.index()).min().orElse(Long.MAX_VALUE);
+                .mapToLong(Fork::committed).min().orElse(Long.MAX_VALUE);
     }
 
     /** The ballot of the history's first term, which has no candidate. The record proves that term, in place of votes. */
@@ -121,17 +127,19 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
 
     /** At least the length of its encoding. */
     public int weight() {
-        return forks.isEmpty() ? 0 : 256 + 72 * forks.size() + 16 * abandoned.size();
+        return forks.isEmpty() ? 0 : 256 + 80 * forks.size() + 16 * abandoned.size();
     }
 
     private WireWriter writeStatement(WireWriter out) {
-        return Shards.write(shard, out).list(forks, (fork, to) -> fork.from.write(fork.id.write(to)).bool(fork.exact))
+        return Shards.write(shard, out)
+                .list(forks, (fork, to) -> fork.from.write(fork.id.write(to)).number(fork.committed).bool(fork.exact))
                 .list(abandoned, Id128::write).numbers(founders).number(authority);
     }
 
     public static RecoveryRecord read(WireReader in) {
         RecoveryRecord record = new RecoveryRecord(Shards.read(in),
-                in.list(MAX_HISTORIES, from -> new Fork(Id128.read(from), LogPosition.read(from), from.bool())),
+                in.list(MAX_HISTORIES,
+                        from -> new Fork(Id128.read(from), LogPosition.read(from), from.number(), from.bool())),
                 in.list(MAX_HISTORIES, Id128::read), in.numbers(2 * Shards.MAX_MEMBERS), in.smallNumber(),
                 in.raw(SigningKey.SIGNATURE_BYTES));
         WireReader.require(!record.id().equals(Id128.ZERO), "a recovery has a name");

@@ -158,7 +158,10 @@ final class ReadYourWrites extends Check {
 
     private void checkRefusal(Call call, Reply.Failure failure) {
         if (failure.code() == ErrorCode.LOST_IN_RESTORE) {
-            require(!history.directory().eras().all().isEmpty() && (call.request instanceof Request.Feed feed
+            Integer shard = history.shardOf(call.request);
+            boolean hadALoss = !history.directory().eras().all().isEmpty()
+                    || (shard != null && history.keptAtLoss(shard) >= 0);
+            require(hadALoss && (call.request instanceof Request.Feed feed
                     ? !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard()))
                     : call.request instanceof Request.Read read
                             && entryOf(Objects.requireNonNull(read.token()), read.tenant()) == null),

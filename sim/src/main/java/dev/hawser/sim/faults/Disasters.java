@@ -224,6 +224,18 @@ public final class Disasters {
                 .filter(machine -> shards.contains(DIRECTORY) && hasConverged(machine)).limit(1).toList();
         boolean putsBack = dice.oneIn(3) || (shards.contains(DIRECTORY) && spared.isEmpty());
         List<Machine> exposed = members.stream().filter(machine -> !spared.contains(machine)).toList();
+        if (dice.oneIn(2)) {
+            // It is left with entries that the others replace.
+            Machine leader = members.stream().filter(machine -> machine.boot() != null && machine.boot().leads(0))
+                    .findFirst().orElse(members.getFirst());
+            world.network.partition(List.of(leader),
+                    world.machines().stream().filter(other -> !other.equals(leader)).toList());
+            IntStream.range(0, 8).forEach(_ -> ledgers.send());
+            ledgers.run(dice.nextLong(6 * SECOND));
+            leader.cutPower();
+            world.network.heal();
+            ledgers.takeCursors(check);
+        }
         for (Machine machine : dice.shuffled(members)) {
             machine.cutPower();
             ledgers.run(dice.among(0, 0, 1, 3) * SECOND);

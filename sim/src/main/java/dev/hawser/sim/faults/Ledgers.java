@@ -19,11 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant with one stream on each shard, for {@link Disasters}. It writes and reads at any node, and keeps some old cursors. */
 final class Ledgers {
     private static final String TENANT = "ledgers";
-    private static final int MOST_CURSORS = 24;
+    private static final int MOST_CURSORS = 32;
 
     private record Bookmark(Anchor anchor, Fact seen) {}
 
@@ -42,18 +43,22 @@ final class Ledgers {
     /** Sends requests for so long. */
     void run(long nanos) {
         for (long end = world.scheduler.now() + nanos; world.scheduler.now() < end;) {
-            int shard = dice.nextInt(world.shape.shards());
-            for (Boot boot : List.copyOf(world.network.running())) {
-                if (boot.leads(shard)) {
-                    world.call(boot, new Request.Append(key, TENANT, stream(shard), Request.Append.ANY_VERSION,
-                            List.of(Event.binary("e" + ++events, "", new byte[200]))), _ -> {});
-                }
-                if (dice.oneIn(8)) {
-                    world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null),
-                            _ -> {});
-                }
-            }
+            send();
             world.scheduler.run(dice.nextLong(400 * MILLI));
+        }
+    }
+
+    void send() {
+        int shard = dice.nextInt(world.shape.shards());
+        for (Boot boot : List.copyOf(world.network.running())) {
+            if (boot.leads(shard)) {
+                world.call(boot, new Request.Append(key, TENANT, stream(shard), Request.Append.ANY_VERSION,
+                        List.of(Event.binary("e" + ++events, "", new byte[200]))), _ -> {});
+            }
+            if (dice.oneIn(8)) {
+                world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null),
+                        _ -> {});
+            }
         }
     }
 
@@ -69,20 +74,32 @@ final class Ledgers {
         for (Bookmark old : bookmarks) {
             check.resumed(old.seen, feed(old.seen.entry.shard(), old.anchor.index(), old.anchor));
         }
+        takeCursors(check);
+    }
+
+    /** At the end of each shard that has a leader. */
+    void takeCursors(OneHistory check) {
         for (int shard = 0; shard < world.shape.shards() && bookmarks.size() < MOST_CURSORS; shard++) {
             Fact tip = check.tip(shard);
-            if (feed(shard, tip.entry.index(), Anchor.START) instanceof Reply.FeedPage page) {
-                bookmarks.add(new Bookmark(page.anchorAt(tip.entry.index()), tip));
+            Request.Feed feed = new Request.Feed(key, TENANT, null, shard, tip.entry.index(), 0, 0, Anchor.START);
+            for (Boot boot : List.copyOf(world.network.running())) {
+                if (boot.leads(shard) && ask(boot, feed) instanceof Reply.FeedPage page) {
+                    bookmarks.add(new Bookmark(page.anchorAt(tip.entry.index()), tip));
+                }
             }
         }
     }
 
+    private @Nullable Reply ask(Boot boot, Request request) {
+        Call call = world.call(boot, request, _ -> {});
+        world.scheduler.runUntil(() -> call.reply() != null, 10 * SECOND);
+        return call.reply();
+    }
+
     private Reply feed(int shard, long after, Anchor seen) {
         for (long end = world.scheduler.now() + 60 * SECOND; world.scheduler.now() < end;) {
-            Call call = world.call(dice.pick(world.network.running()),
-                    new Request.Feed(key, TENANT, null, shard, after, 0, 0, seen), _ -> {});
-            world.scheduler.runUntil(() -> call.reply() != null, 10 * SECOND);
-            Reply reply = call.reply();
+            Reply reply = ask(dice.pick(world.network.running()),
+                    new Request.Feed(key, TENANT, null, shard, after, 0, 0, seen));
             if (reply != null && !(reply instanceof Reply.Failure failure && failure.code().isPassing())) {
                 return reply;
             }

@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.directory.records.Change;
@@ -43,7 +44,7 @@ class AbandonedArchiveTest {
             s.settle();
             long end = s.last(s.c).index();
             s.c.kill();
-            IntStream.range(0, 20).forEach(_ -> s.commit(s.a));
+            List<String> lost = IntStream.range(0, 20).mapToObj(_ -> s.commit(s.a).token()).toList();
             archivist.flushAll();
 
             s.nodes.forEach(Machine::kill);
@@ -59,6 +60,10 @@ class AbandonedArchiveTest {
             s.until("the leader stores the record", () -> !new Catalog(s.world.archive, 0).recoveries(0).isEmpty());
             s.run(10 * SECOND);
             assertEquals(s.replica(s.c).history(), cut(s).certified().base().history());
+            // The new log has grown past the first, and not to the last.
+            for (String token : List.of(lost.getFirst(), lost.getLast())) {
+                Stage.assertRefused(s.ask(s.c, s.newRead(token)), ErrorCode.LOST_IN_RESTORE);
+            }
 
             // Each leader cuts one volume for that, so they must first settle.
             s.run(20 * SECOND);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.HandOver;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.faults.Salvager;
@@ -77,7 +78,9 @@ class NamedHistoriesTest {
             long term = s.replica(s.b).term();
             startAll(s);
             assertEquals(term, s.replica(s.b).term());
-            assertEquals(10, s.a.setAside.size());
+            // The first event is there too if the chosen copy did not know that it was committed.
+            assertEquals(10,
+                    s.a.setAside.stream().filter(entry -> ((EventBatch) entry.body()).firstVersion() > 1).count());
             assertEquals(RecoveryStatus.EMPTY, s.replica(s.a).incarnation().recoveryStatus(), "it was a founder");
             copy.remove();
             assertEquals(2, s.read(s.a, null).head());

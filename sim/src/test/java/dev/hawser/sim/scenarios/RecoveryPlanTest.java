@@ -32,7 +32,7 @@ class RecoveryPlanTest {
 
     private LogCopy copy(RecoveryRecord history, long term, long index, int generation) {
         List<Integer> voters = topology.placement(0).current();
-        return new LogCopy(0, history, history, new LogPosition(term, index, Hash.ZERO),
+        return new LogCopy(0, history, history, new LogPosition(term, index, Hash.ZERO), index,
                 new Configuration(generation, voters, generation, voters, false, List.of()), generation, false);
     }
 
