@@ -32,3 +32,74 @@ P8 already allows such a process while the first runs on. So the node is one of 
 Once the node is seated again it must stop counting as bad, although some logs still record its loss. If a majority that counts committed the new seat, it is on three of the other four disks.
 One of those is good, and refuses the older logs. Otherwise the seat is in the first entry of a term that everyone elected, and each good member holds that entry or has its fence.
 If none of them holds it, they and the lost member are a majority of empty disks by rule 4, and nobody is elected.
+
+That does not cover a node that was wrongly declared lost, and is then vouched for or made a founder of a recovery. It can then help to commit its own seat. So the manual
+counts a returning node among the bad disks until every member has caught up.
+
+## Two automatic rules that were not built
+
+Both stay in `RestartModel` as searches that must fail. The traces are the model's, for members A to C and one bad disk, with the steps that do not matter left out.
+
+**A mark of a clean stop.** A node that stops cleanly leaves a random mark on its disk and with its peers, and keeps its seat if it returns with that mark.
+
+1. A stops cleanly. Its machine is copied, mark and all.
+2. A starts, and commits an entry with C.
+3. The copy starts, and has the mark too. It and B are a majority that lacks the entry, and prove a stale read.
+
+Asking peers to use the mark up does not help with five members. If A and B are enough to confirm E's mark, and C and D are too, each pair can confirm one copy.
+At most one of E's two neighbouring zones could be covered. `LostMembersTest.aCopyMadeDuringACleanStopLooksLikeTheDiskItself` has that state.
+
+**Excluding a silent member.** While the shard serves, it commits that a silent member has no seat. The others may then elect without it.
+
+| Version | Result |
+|---|---|
+| The exclusion counts once it is appended. | Unsafe |
+| It counts once it is committed. | Unsafe |
+| Also, a vouch for the member is ignored while it is excluded. | Unsafe, by the first trace below |
+| Also, the member is never vouched for. | Unsafe, by the second trace, which took 15.6 million states |
+| Also, no election gives it back an id that it had before. | Safe in two searches, of 0.9 and 20.3 million states |
+
+1. A and B commit C's exclusion. C returns and is vouched for. A appends C's new seat, and A and C commit it. An old copy of A then elects B without C.
+2. A and B commit C's exclusion, which C never hears of. Everyone elects A, whose first entry seats C under its old id, so C counts at once. Meanwhile B and an old copy of A have elected B and committed. A and C prove a stale read.
+
+So a safe version seems to exist, but it only exchanges one outage for another. If the others may elect without E, then A, B and E must not be able to commit. When E returns from a long
+partition just as a zone fails, three sound members that never restarted would take no writes, and no vouch would help. Today they go on by themselves. `node lost` on a serving shard gives the same gain, where the operator knows that E will not return.
+
+## Other options
+
+These were ruled out on paper.
+
+| | Why not |
+|---|---|
+| The survivors also refuse the lost node's keys, durably | Safety does not need it, and an old disk would forget it. A zone that came back would have to be enrolled and copied again. `node remove` retires the keys. |
+| The statement lasts for one boot, as a vouch does | Every restart before the node is replaced would need the operator again. With two members lost, that is the restart of any one node. |
+| The statement is a directory record | The directory is down in the same outage. |
+| A new field in the ballot or the configuration | Java clients of earlier releases decode the directory's control entries when it moves, as it does when the node is replaced. So the statement is encoded as a blank vote. |
+
+## The model and the simulator
+
+In the model a node is declared lost at any moment, truly or not, and every process keeps the statement for ever. The bad disk whose place it takes may start once the node has recovered under a new id.
+
+| Members | Starts from | Lost | Bad disks | Elections | More restarts | Changes of seat | Vouches | States, all safe |
+|---|---|---|---|---|---|---|---|---|
+| 3 | a blackout | 1 | 1 | 3 | 0 | 0 | 0 | 15,801,478 |
+| 3 | a blackout | 1 | 1 | 2 | 0 | 1 | 1 | 10,219,295 |
+| 3 | a running shard | 1 | 1 | 2 | 1 | 1 | 1 | 12,033,208 |
+| 3 | a running shard | 1 | 1 | 1 | 1 | 2 | 0 | 321,835 |
+| 5 | a blackout | 1 | 2 | 1 | 0 | 0 | 0 | 441,740 |
+| 5 | a blackout | 2 | 2 | 1 | 0 | 0 | 0 | 826,683 |
+
+It finds a violation without rule 4, and another if a new seat does not end the statement. Five members with two elections were not searched to the end.
+The model has no moves, trims or recoveries. The simulator's scripts have those, and catch seven planted bugs.
+
+## What it gains
+
+Five nodes shared four cores of a busy machine. Each figure is one run, from the start of the command, with its JVM, until every shard took writes.
+
+| Outage | Shards | `node lost` took |
+|---|---|---|
+| One restart, and a lost zone | 32 | 1.8 s |
+| A power cut, and one dead machine | 32 | 2.3 s |
+| The same | 4,096 | 11.3 s |
+
+A vacant seat turns off the shortcut by which a replica counts a block's acks. At 2,000 appends a second, four nodes used 2.30 to 2.35 cores before the command and 2.07 to 2.26 after it, so no cost showed there.

@@ -20,6 +20,15 @@ final class RestartModel {
         ONLY_IF_NOT_COUNTING, FENCE_DELAYS_RECOVERY, FENCE_LIMITS_VOUCH, FENCE_LIMITS_VOUCHED_VOTE, FENCE_IS_DURABLE, MAJORITY_HOLDS, EVERYONE_ANSWERS, FIRST_ENTRY_ONLY, FENCED_VOTE_IS_EMPTY, LOSS_ENDS_WITH_A_NEW_SEAT
     }
 
+    /** Ways to go on with no operator, which the product does not take. See {@code journal/lost-members.md}. */
+    enum Shortcut {
+        NONE,
+        /** A process that finds the mark of a clean stop on its disk keeps its seat. */
+        TRUST_A_CLEAN_STOP,
+        /** A leader vacates the last node's seat, and ignores its vouch. Once that is committed, the node is as if lost. */
+        EXCLUDE_THE_SILENT
+    }
+
     /**
      * How often each thing may happen.
      *
@@ -78,6 +87,7 @@ final class RestartModel {
 
     private final Bounds bounds;
     private final Set<Rule> rules;
+    private final Shortcut shortcut;
     private final int nodes;
     private final int processes;
     private final int everyone;
@@ -88,8 +98,9 @@ final class RestartModel {
     private boolean wentWithout;
     private boolean safe = true;
 
-    private RestartModel(Bounds bounds, Set<Rule> rules) {
+    private RestartModel(Bounds bounds, Set<Rule> rules, Shortcut shortcut) {
         this.bounds = bounds;
+        this.shortcut = shortcut;
         this.rules = rules;
         nodes = bounds.nodes;
         processes = nodes + bounds.badDisks;
@@ -97,7 +108,11 @@ final class RestartModel {
     }
 
     static Result search(Bounds bounds, Set<Rule> rules) {
-        RestartModel model = new RestartModel(bounds, rules);
+        return search(bounds, rules, Shortcut.NONE);
+    }
+
+    static Result search(Bounds bounds, Set<Rule> rules, Shortcut shortcut) {
+        RestartModel model = new RestartModel(bounds, rules, shortcut);
         model.reach(model.start());
         while (model.safe && !model.open.isEmpty()) {
             model.expand(model.open.pop());
@@ -173,6 +188,10 @@ final class RestartModel {
                 t[BAD_NODES] |= 1 << node;
                 t[twin + ID] = (nodes + node) * IDS_PER_PROCESS;
                 startOver(t, twin);
+                if (shortcut == Shortcut.TRUST_A_CLEAN_STOP && !empty) {
+                    t[p + LEADS] = 0;
+                    System.arraycopy(t, p, t, twin, PROCESS_WORDS);
+                }
                 reach(t);
             }
         }
@@ -195,7 +214,8 @@ final class RestartModel {
             reach(mistaken);
             reach(emptied);
         }
-        int unrecorded = s[p + LEADS] == 1 && s[RESEATS] > 0 ? lostFor(s, p) & ~seated(s, s[p + LOG], VACANT) : 0;
+        int gone = shortcut == Shortcut.EXCLUDE_THE_SILENT ? (1 << (nodes - 1)) & ~(1 << node) : lostFor(s, p);
+        int unrecorded = s[p + LEADS] == 1 && s[RESEATS] > 0 ? gone & ~seated(s, s[p + LOG], VACANT) : 0;
         if (unrecorded != 0) {
             int[] t = spend(s, RESEATS);
             vacate(t, append(t, p, s[p + LOG]), unrecorded);
@@ -207,8 +227,22 @@ final class RestartModel {
     /** The members that a process may go on without. Every process has the operator's word, and never forgets it. */
     private int lostFor(int[] s, int p) {
         return ~(1 << s[p + NODE]) & (rules.contains(Rule.LOSS_ENDS_WITH_A_NEW_SEAT)
-                ? seated(s, s[p + LOG], s[LOST_IDS] | VACANT)
+                ? seated(s, s[p + LOG], s[LOST_IDS]) | lostOnRecord(s, s[p + LOG], s[ENTRIES])
                 : nodesOf(s, s[LOST_IDS]));
+    }
+
+    /** An exclusion counts only if one of the entries before {@code limit} has committed it. */
+    private int lostOnRecord(int[] s, int e, int limit) {
+        for (int at = e; seated(s, at, VACANT) != 0; at = s[entry(at) + PARENT]) {
+            if (shortcut != Shortcut.EXCLUDE_THE_SILENT || (at < limit && isCommitted(s, at))) {
+                return seated(s, e, VACANT);
+            }
+        }
+        return 0;
+    }
+
+    private int excluded(int[] s, int e) {
+        return shortcut == Shortcut.EXCLUDE_THE_SILENT ? seated(s, e, VACANT) : 0;
     }
 
     private void vacate(int[] s, int e, int lost) {
@@ -439,9 +473,9 @@ final class RestartModel {
             }
             int held = seated(s, newest, s[at + PRESENT]);
             int aside = seated(s, newest, s[entry(first) + ASIDE]);
-            int lost = seated(s, newest, VACANT);
+            int lost = lostOnRecord(s, newest, e);
             boolean fewLostData = isMajority(~(seated(s, newest, s[at + LOST_DATA]) | lost));
-            if (isMajority(seated(s, newest, s[at + SURE]) | nodesOf(s, s[at + VOUCHED_ACKS]))
+            if (isMajority(seated(s, newest, s[at + SURE]) | (nodesOf(s, s[at + VOUCHED_ACKS]) & ~excluded(s, newest)))
                     || (held == everyone && fewLostData)) {
                 return true;
             }
@@ -503,7 +537,8 @@ final class RestartModel {
     }
 
     private boolean counts(int[] s, int p, int configuration) {
-        return s[p + STATUS] == VOUCHED || (s[p + STATUS] == RECOVERED && seats(s, configuration, p));
+        return (s[p + STATUS] == VOUCHED && (excluded(s, configuration) >> s[p + NODE] & 1) == 0)
+                || (s[p + STATUS] == RECOVERED && seats(s, configuration, p));
     }
 
     private boolean seats(int[] s, int e, int p) {

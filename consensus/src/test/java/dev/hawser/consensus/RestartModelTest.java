@@ -1,14 +1,17 @@
 package dev.hawser.consensus;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.consensus.RestartModel.Bounds;
 import dev.hawser.consensus.RestartModel.Result;
 import dev.hawser.consensus.RestartModel.Rule;
+import dev.hawser.consensus.RestartModel.Shortcut;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,6 +61,21 @@ class RestartModelTest {
         Set<Rule> others = rules(bounds);
         assertTrue(others.remove(rule));
         assertFalse(RestartModel.search(bounds, others).safe());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyShortcutIsUnsafe(Shortcut shortcut) {
+        assertEquals(shortcut == Shortcut.NONE,
+                RestartModel.search(new Bounds(3, false, 1, 1, 1, 2, 1, 0), EnumSet.allOf(Rule.class), shortcut)
+                        .safe());
+    }
+
+    @Test
+    void itIsTheVouchThatUndoesAnExclusionThere() {
+        Result result = RestartModel.search(new Bounds(3, false, 1, 1, 1, 2, 0, 0), EnumSet.allOf(Rule.class),
+                Shortcut.EXCLUDE_THE_SILENT);
+        assertTrue(result.safe() && result.wentWithout(), result.toString());
     }
 
     /** Below level 4 no member is lost, and a fence does not change a vote's status. */

@@ -27,6 +27,7 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Operator;
@@ -98,6 +99,8 @@ public final class Samples {
                 world.keys.authority(0));
         HardState entering = HardState.entering(record, false);
         values.add(entering);
+        LostDisk lost = LostDisk.sign(world.cluster(), 0, world.keys.authority(0), 3);
+        values.add(entering.withVote(entering.proof().withLost(List.of(lost)), 0));
         values.add(new Frame(world.cluster(),
                 List.of(new Message.InHistory(record.id(), new Message.AnnounceTerm(0, 0, entering.proof())),
                         new Message.HistoryQuery(0, 3, record.id()),

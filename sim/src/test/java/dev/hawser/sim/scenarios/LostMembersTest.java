@@ -12,7 +12,9 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.LostDisk;
+import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
@@ -269,6 +271,33 @@ class LostMembersTest {
             declare(s, s.a, s.b);
             s.moveAndWait(after);
             assertKept(s, x, after);
+        });
+    }
+
+    @Test
+    void theRecordOutlastsATrimAndTheNodeReturnsFromABase() {
+        Archiving.play(s -> {
+            s.c.wipe();
+            declare(s, s.c);
+            Archiving.trimAll(s, 5);
+            Reply.Appended x = s.commit(s.a, s.b);
+            restart(s.a, s.b);
+            assertKept(s, x, s.a, s.b);
+        });
+    }
+
+    @Test
+    void aRestoreEndsTheLossesThatTheArchiveRecords() {
+        Archiving.play(s -> {
+            s.c.wipe();
+            declare(s, s.c);
+            Archiving.trimAll(s, 5);
+            new Archivist(s.world, s.operator).restore();
+            Check.installAll(s.world);
+            s.world.machines().forEach(Machine::start);
+            s.settle();
+            assertEquals(List.of(), s.replica(s.leader(s.world.machines())).hardState().proof().lost());
+            assertEquals(7, s.commit().version());
         });
     }
 
