@@ -46,6 +46,9 @@ With every data folder put back, the members agree, and only the archive knows b
 - **A second, older anchor in each place** proves what is shared by a hash, with no names. It was rejected for its size, as a cursor over 4,096 shards would
   no longer fit in a request line, and because readers would get events again after an ordinary recovery.
 - A cursor now lists its histories once, in 32 bits each, and spends at most a byte on each shard for up to 128 of them. One command gives all its shards one id for that reason.
+- At first every cursor at level 4 was in format 3, and one save then stopped each Java worker of `dd38d47e` in that group. Keeping the names in the type of a position's event
+  was built and dropped: it took 80 lines, and did nothing for a cursor that a service stores itself. The original history is now marked inside format 2, in a way that such a client
+  reads and does not pass on. Only a shard that has had a restore or a recovery needs format 3.
 - A reader of an unknown history starts that shard again. So does one that was lost in a put-back, since the shard may have served before the command named it, and
   the signed position is then later than the real parting. `Fork.exact` says which.
 - **A wrong guess.** An accepted loss was at first taken to part exactly at the signed position. A model tester recovered from a leader that had died with ten uncommitted entries,

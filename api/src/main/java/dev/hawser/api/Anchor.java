@@ -13,6 +13,8 @@ import dev.hawser.wire.WireWriter;
  */
 public record Anchor(long index, int fingerprint, int history) {
     public static final int UNKNOWN = 0;
+    /** The history of a shard that has had no restore or recovery. */
+    public static final int ORIGINAL = 1;
     /** The start, which every history of a shard shares. */
     public static final Anchor START = new Anchor(0, UNKNOWN);
 

@@ -24,7 +24,10 @@ public final class Cursor {
 
     /** Has no fingerprints, and keeps the stream's name out of the text. */
     private static final int FORMAT_1 = 1;
-    /** Names no history. It is still written when none is known, so that earlier releases can read it until level 4. */
+    /**
+     * Has no list of histories, and is written unless one is needed, since earlier releases read no other. It says that every place
+     * is in the original history by a mark that means nothing to them: a skip of 0, or failing that {@link #markIn}.
+     */
     private static final int FORMAT_2 = 2;
     private static final int FORMAT = 3;
     private static final int CHECK_BYTES = 9;
@@ -32,6 +35,7 @@ public final class Cursor {
     private static final int HAS_SKIP = 1;
     private static final int HAS_FINGERPRINT = 2;
     private static final int FLAG_BITS = 2;
+    private static final int LEAST_MARK = 1 << 23;
 
     /**
      * One feed of one cluster.
@@ -121,6 +125,7 @@ public final class Cursor {
         List<Integer> histories = format == FORMAT ? in.list(MOST_SHARDS, Cursor::readInt) : List.of(Anchor.UNKNOWN);
         int flagBits = format != FORMAT_1 ? FLAG_BITS : 1;
         List<Place> places = new ArrayList<>();
+        boolean marked = false;
         do {
             WireReader.require(places.size() < MOST_SHARDS, "too many shards");
             long packed = in.number();
@@ -129,10 +134,22 @@ public final class Cursor {
             boolean known = (flags & HAS_FINGERPRINT) != 0;
             places.add(new Place(places.size(), packed >> flagBits, (flags & HAS_SKIP) == 0 ? 0 : in.smallNumber(),
                     known ? readInt(in) : Anchor.UNKNOWN, known ? readOneOf(histories, in) : Anchor.UNKNOWN));
+            marked |= (flags & HAS_SKIP) != 0 && places.get(places.size() - 1).skip == 0;
         } while (in.hasMore());
+        boolean markedInTurn = turns / places.size() == markIn(places);
+        if (marked || markedInTurn) {
+            places.replaceAll(place -> place.fingerprint == Anchor.UNKNOWN
+                    ? place
+                    : new Place(place.slot, place.after, place.skip, place.fingerprint, Anchor.ORIGINAL));
+        }
         Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream), places.toArray(Place[]::new));
-        cursor.turnTo(turns % places.size(), turns / places.size());
+        cursor.turnTo(turns % places.size(), markedInTurn ? 0 : turns / places.size());
         return cursor;
+    }
+
+    /** A count of pages that no turn reaches. An earlier release may keep it as it moves on, so it fits only these places. */
+    private static int markIn(List<Place> places) {
+        return LEAST_MARK + (places.stream().mapToInt(Place::fingerprint).sum() & (LEAST_MARK - 1));
     }
 
     private static int readInt(WireReader in) {
@@ -202,17 +219,23 @@ public final class Cursor {
     public String text() {
         List<Integer> histories = Arrays.stream(places).filter(place -> place.fingerprint != Anchor.UNKNOWN)
                 .map(Place::history).distinct().toList();
-        boolean named = histories.stream().anyMatch(history -> history != Anchor.UNKNOWN);
+        boolean original = histories.equals(List.of(Anchor.ORIGINAL));
+        int markedSlot = Arrays.stream(places).filter(place -> original && place.skip == 0).mapToInt(Place::slot)
+                .findFirst().orElse(-1);
+        boolean marksTurn = original && markedSlot < 0 && places.length <= Integer.MAX_VALUE / (2 * LEAST_MARK);
+        boolean named = markedSlot < 0 && !marksTurn
+                && histories.stream().anyMatch(history -> history != Anchor.UNKNOWN);
         WireWriter out = new WireWriter().u8(named ? FORMAT : FORMAT_2)
                 .optional(feed.stream, (name, to) -> to.string(name))
-                .number(turn + (long) pagesInTurn * places.length);
+                .number(turn + (long) (marksTurn ? markIn(Arrays.asList(places)) : pagesInTurn) * places.length);
         if (named) {
             out.list(histories, Cursor::writeInt);
         }
         for (Place place : places) {
             boolean known = place.fingerprint != Anchor.UNKNOWN;
-            out.number(place.after << FLAG_BITS | (place.skip > 0 ? HAS_SKIP : 0) | (known ? HAS_FINGERPRINT : 0));
-            if (place.skip > 0) {
+            boolean skips = place.skip > 0 || place.slot == markedSlot;
+            out.number(place.after << FLAG_BITS | (skips ? HAS_SKIP : 0) | (known ? HAS_FINGERPRINT : 0));
+            if (skips) {
                 out.number(place.skip);
             }
             if (known) {

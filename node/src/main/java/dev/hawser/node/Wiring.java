@@ -77,7 +77,7 @@ final class Wiring implements Platform, LinkHost {
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
                 threads.network(), threads.links(), threads.heartbeats());
-        starts = new StartCounts(config.bundle().folder(), config.data());
+        starts = new StartCounts(config.bundle().starts(), config.data());
         putBack = starts.dataIsOlder();
         boolean firstBoot = Files.exists(config.bundle().firstBoot()) && !Files.exists(config.bundle().started());
         try {

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StartCountsTest {
     @Test
-    void aFolderFromBeforeAStartIsOlderUntilItHasCaughtUp(@TempDir Path bundle, @TempDir Path data, @TempDir Path copy)
+    void aFolderFromBeforeAStartIsOlderUntilItHasCaughtUp(@TempDir Path folder, @TempDir Path data, @TempDir Path copy)
             throws IOException {
+        Path bundle = folder.resolve("starts");
         assertFalse(new StartCounts(bundle, data).dataIsOlder());
         new StartCounts(bundle, data).count();
         Files.copy(data.resolve("last-start"), copy.resolve("last-start"));

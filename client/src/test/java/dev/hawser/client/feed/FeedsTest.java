@@ -16,6 +16,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -300,6 +301,23 @@ class FeedsTest {
         assertTrue(cursor.text().length() < 60 << 10);
         Cursor read = Cursor.decode(cursor.text(), cursor.feed());
         IntStream.range(0, 4096).forEach(slot -> assertEquals(cursor.place(slot), read.place(slot)));
+    }
+
+    @Test
+    void aCursorOfTheOriginalHistoryIsInTheFormatThatEarlierReleasesRead() {
+        Anchor entry = new Anchor(9, -77, Anchor.ORIGINAL);
+        for (int width : new int[]{1, 3, 127}) {
+            for (int skip : new int[]{0, 2}) {
+                Cursor cursor = Cursor.start(new Cursor.Feed("c", null, null), width);
+                IntStream.range(0, width)
+                        .forEach(slot -> cursor.moveTo(Cursor.Place.within(slot, entry, slot == width - 1 ? skip : 1)));
+                cursor.turnTo(width - 1, 0);
+                assertEquals(2, Base64.getUrlDecoder().decode(cursor.text())[0]);
+                Cursor read = Cursor.decode(cursor.text(), cursor.feed());
+                assertEquals(List.of(cursor.place(0), cursor.place(width - 1), width - 1, 0),
+                        List.of(read.place(0), read.place(width - 1), read.turn(), read.pagesInTurn()));
+            }
+        }
     }
 
     private static void assertBadToken(Feeds feeds, FeedScope scope, String cursor) {

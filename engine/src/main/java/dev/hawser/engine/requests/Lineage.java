@@ -25,7 +25,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
     private int name(int restores, int recoveries) {
         int mixed = Long.hashCode((restores == 0 ? 0 : eras.all().get(restores - 1).term())
                 ^ (recoveries == 0 ? 0 : forks.get(recoveries - 1).id().high()));
-        return mixed == Anchor.UNKNOWN ? 1 : mixed;
+        return mixed == Anchor.UNKNOWN ? Anchor.ORIGINAL : mixed;
     }
 
     /**
@@ -53,7 +53,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
         return seen.index() <= kept
                 ? null
                 : new Reply.Failure(ErrorCode.LOST_IN_RESTORE,
-                        "the cursor is past entries that a restore or a recovery lost: "
+                        "the cursor is past entries that a recovery or a restore lost: "
                                 + (shared == 0
                                         ? "shard " + shard + " must be read again from its start"
                                         : "shard " + shard + " was kept through entry " + shared)

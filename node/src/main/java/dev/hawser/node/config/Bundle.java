@@ -149,6 +149,11 @@ public record Bundle(Path folder) {
         return folder.resolve("started");
     }
 
+    /** See {@link StartCounts}. */
+    public Path starts() {
+        return folder.resolve("starts");
+    }
+
     /** While this file exists, an empty data folder means new shards, not lost ones. Only founding writes it. */
     public Path firstBoot() {
         return folder.resolve("first-boot");

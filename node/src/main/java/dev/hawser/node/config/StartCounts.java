@@ -15,8 +15,8 @@ public final class StartCounts {
     private final long next;
     private final boolean dataIsOlder;
 
-    public StartCounts(Path bundle, Path data) {
-        inBundle = bundle.resolve("starts");
+    public StartCounts(Path inBundle, Path data) {
+        this.inBundle = inBundle;
         inData = data.resolve("last-start");
         long ofBundle = read(inBundle);
         long ofData = read(inData);
