@@ -162,7 +162,7 @@ paths:
     put:
       operationId: savePosition
       summary: Save a cursor under a name.
-      description: Takes only a cursor of the position's own feed. Only a save with expected_version can move it back.
+      description: Takes only a cursor of the position's own feed. Only a save with expected_version can move it back. To repeat a save without expected_version safely, send one UUID in the header Hawser-Request-Id with every try.
       parameters:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/name'

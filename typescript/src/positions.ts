@@ -1,4 +1,5 @@
 import { count, guard, only, text } from './checks.js';
+import { newId } from './ids.js';
 import type { Cluster } from './net/cluster.js';
 import { query, segment } from './paths.js';
 
@@ -51,7 +52,7 @@ export class Positions {
       cursor: text('the cursor', cursor),
       expected_version: guard(options, 'expectedVersion', count),
     });
-    return this.#cluster.json({ method: 'PUT', path: this.#of(name), body, repeat: 'after-hanging-up' });
+    return this.#cluster.json({ method: 'PUT', path: this.#of(name), body, id: newId(), repeat: 'after-hanging-up' });
   }
 
   /** Moves a position anywhere. Its group's workers go on from there. */

@@ -1,5 +1,9 @@
 // What the caller is told after replies that a real cluster cannot be made to give on cue.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { request } from 'node:https';
+import { text } from 'node:stream/consumers';
 import { test } from 'node:test';
 import { OutcomeUnknownError } from '@hawser/client';
 import { clientFor, ids, startCluster, until } from './support/cluster.js';
@@ -160,4 +164,25 @@ test('a worker hears no verdict on an empty batch, which it would take for that 
     onFenced: () => heard.push('fenced'),
   });
   assert.deepEqual(heard, ['a', 'b', 'fenced']);
+});
+
+test("a save's first try, arriving after a reset, does not undo it", async (t) => {
+  const real = (await clientFor(t, { profile: await cluster.tenant('t', 1) })).tenant('t');
+  await real.append('s', EVENT);
+  const { cursor } = await real.feed().page();
+  const { key } = JSON.parse(await cluster.hawser('credential', 'create', 't', '--json'));
+  const [{ http }] = JSON.parse(readFileSync(cluster.file('cluster.json'))).nodes;
+  const passOn = async ({ url, body, response: { req }, reply }) => {
+    const headers = { ...req.headers, host: new URL(http).host };
+    const options = { method: req.method, headers, ca: readFileSync(cluster.file('ca.pem')) };
+    const [answer] = await once(request(http + url, options).end(body), 'response');
+    reply(answer.statusCode, await text(answer));
+    return answer.statusCode;
+  };
+  let late;
+  const { tenant } = await scripted(t, [(call) => (late = call).response.destroy(), passOn], { key });
+  await tenant.positions.save('p', cursor);
+  const reset = await real.positions.reset('p', { start: 'beginning' });
+  assert.equal(await passOn(late), 200);
+  assert.deepEqual(await real.positions.load('p'), reset);
 });

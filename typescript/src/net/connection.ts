@@ -2,6 +2,7 @@ import { isIP } from 'node:net';
 import { checkServerIdentity, connect, type PeerCertificate, type TLSSocket } from 'node:tls';
 import { Client, type buildConnector, type Dispatcher } from 'undici';
 import type { Access } from '../trust/access.js';
+import type { Request } from './request.js';
 
 /** A node closes an idle connection after 60 s. */
 const IDLE_MS = 50_000;
@@ -33,14 +34,10 @@ export class Connection {
     });
   }
 
-  send(
-    method: Dispatcher.HttpMethod,
-    path: string,
-    body: string | undefined,
-    accept: string,
-    handler: Dispatcher.DispatchHandlers,
-  ): void {
+  send({ method, path, body, endless, id }: Request, handler: Dispatcher.DispatchHandlers): void {
+    const accept = endless ? 'text/event-stream' : 'application/json';
     const headers = ['authorization', `Bearer ${this.#trust.access.key}`, 'accept', accept];
+    if (id) headers.push('hawser-request-id', id);
     this.#client.dispatch({ method, path, headers, body: body ?? null }, handler);
   }
 

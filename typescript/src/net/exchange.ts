@@ -31,10 +31,9 @@ export class Exchange implements Dispatcher.DispatchHandlers {
   }
 
   start(connection: Connection): void {
-    const { method, path, body, endless } = this.request;
     this.connection = connection;
     this.startedAt = performance.now();
-    connection.send(method, path, body, endless ? 'text/event-stream' : 'application/json', this);
+    connection.send(this.request, this);
   }
 
   cancel(): void {

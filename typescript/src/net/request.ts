@@ -5,6 +5,8 @@ export interface Request {
   method: 'GET' | 'POST' | 'PUT' | 'DELETE';
   path: string;
   body?: string;
+  /** The same for every try, so that only one of them is stored. */
+  id?: string;
   /**
    * When it may be sent again while an earlier try may have had an effect. By default that is at any time, even
    * while that try is still under way.

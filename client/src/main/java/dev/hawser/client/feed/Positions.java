@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -244,6 +245,12 @@ public final class Positions {
         return write(name, cursor, Roster.NONE, SaveId.UNNAMED, expectedVersion);
     }
 
+    /** For a save that other clients may repeat. Of those with one {@code requestId}, only the first is stored. */
+    public CompletableFuture<Saved> saveAsync(String name, String cursor, long expectedVersion, UUID requestId) {
+        requireCursor(cursor);
+        return append(name, cursor, Roster.NONE, SaveId.eventIdOf(requestId), expectedVersion);
+    }
+
     private static void requireCursor(String cursor) {
         if (!cursor.matches("[A-Za-z0-9_-]+")) {
             throw HawserException
@@ -253,6 +260,11 @@ public final class Positions {
 
     /** An empty cursor deletes. */
     CompletableFuture<Saved> write(String name, String cursor, Roster roster, SaveId id, long expectedVersion) {
+        return append(name, cursor, roster, id.newEventId(), expectedVersion);
+    }
+
+    private CompletableFuture<Saved> append(String name, String cursor, Roster roster, String eventId,
+            long expectedVersion) {
         // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
@@ -261,7 +273,7 @@ public final class Positions {
         boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
                 && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);
-        Event event = new Event(last != null && isRetry ? last.eventId : id.newEventId(),
+        Event event = new Event(last != null && isRetry ? last.eventId : eventId,
                 Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {

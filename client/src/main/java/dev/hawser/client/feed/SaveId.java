@@ -3,6 +3,7 @@ package dev.hawser.client.feed;
 import dev.hawser.client.Events;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,10 @@ record SaveId(long worker, long batch) {
                 .array();
         return PREFIX + uuid.substring(0, TIME_CHARS) + "."
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(name);
+    }
+
+    static String eventIdOf(UUID plainSave) {
+        return PREFIX + plainSave;
     }
 
     static SaveId parse(String eventId) {

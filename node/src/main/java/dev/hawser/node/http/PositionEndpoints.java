@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.Events;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Lag;
@@ -11,6 +12,7 @@ import dev.hawser.pools.Resource;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 /** Named positions. What takes many requests blocks, on a virtual thread. */
 public final class PositionEndpoints {
     private static final List<String> POSITION_FIELDS = List.of("cursor", "expected_version");
+    private static final String REQUEST_ID = "Hawser-Request-Id";
 
     private final Backend backend;
 
@@ -131,8 +134,19 @@ public final class PositionEndpoints {
             }
             return new Save(cursor, expected);
         });
-        return positions.saveAsync(call.name("position name", 4), save.cursor(), save.expectedVersion())
+        return positions
+                .saveAsync(call.name("position name", 4), save.cursor(), save.expectedVersion(), requestId(call))
                 .thenApplyAsync(PositionEndpoints::position, call.loop());
+    }
+
+    /** A header, because nodes of earlier releases refuse a field that they do not know. */
+    private static UUID requestId(HttpCall call) {
+        String given = call.headers().get(REQUEST_ID);
+        try {
+            return UUID.fromString(given == null ? Events.newId() : given);
+        } catch (IllegalArgumentException malformed) {
+            throw Problem.badRequest(REQUEST_ID + " must be a UUID");
+        }
     }
 
     private Feeds feeds(HttpCall call) {
