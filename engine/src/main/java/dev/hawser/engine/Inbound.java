@@ -170,7 +170,7 @@ final class Inbound {
             case Message.CommitAnswer answer -> directoryReads.onAnswer(answer.id(), answer.commit());
             case Message.RollCall call -> rollCalls.onCall(from, call);
             case Message.RollAnswer answer -> rollCalls.onAnswer(answer);
-            case Message.DirectoryHistory shown -> rewind.onShown(from, shown.history());
+            case Message.DirectoryHistory shown -> rewind.onShown(from, shown.history(), shown.served());
             case Message.InHistory _ -> throw new IllegalStateException("the gate opens these");
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
         }

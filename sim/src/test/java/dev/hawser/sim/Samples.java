@@ -105,7 +105,7 @@ public final class Samples {
                 List.of(new Message.InHistory(record.id(), new Message.AnnounceTerm(0, 0, entering.proof())),
                         new Message.HistoryQuery(0, 3, record.id()),
                         new Message.HistoryAnswer(0, 3, record, Message.HistoryAnswer.Hold.LOG),
-                        new Message.DirectoryHistory(record))));
+                        new Message.DirectoryHistory(record, true))));
     }
 
     private void addArchiveMessages(SealedBatch batch) {

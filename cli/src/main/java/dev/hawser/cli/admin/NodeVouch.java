@@ -83,6 +83,9 @@ public final class NodeVouch extends AdminCommand {
                 new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds),
                 this::show)
                 .run();
+        if (made.isEmpty() && lost.stream().noneMatch(status.reports()::containsKey)) {
+            lost.forEach(node -> report(status, node));
+        }
         for (int node : running) {
             int replicas = (int) made.stream().filter(record -> record.founders().contains(node)).count();
             print(new Vouched(node, true, replicas),

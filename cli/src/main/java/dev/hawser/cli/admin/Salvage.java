@@ -94,6 +94,7 @@ final class Salvage {
     /** The shards that are left down, by reason. */
     private final Map<String, Set<Integer>> left = new TreeMap<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
+    private boolean warned;
     private Admin admin;
     private ClusterStatus status;
 
@@ -203,6 +204,13 @@ final class Salvage {
         requireThisRelease(holders(due));
         List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due)));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
+        if (!warned && !shards.isEmpty()
+                && status.reports().values().stream().allMatch(node -> node.version().level() < Build.FOURTH_LEVEL)) {
+            warned = true;
+            terminal.note(
+                    "The cluster is below level 4, but a recovery ends the way back: the release before refuses the"
+                            + " data folders of the nodes that take part.");
+        }
         Map<Integer, List<RecoveryRecord>> archived = archived(shards);
         Map<Integer, Long> ends = consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
         if (consent.dryRun || shards.isEmpty()) {

@@ -48,7 +48,7 @@ final class LogRefill {
         if (index <= log.last().index() && (mine == null || loop.directory.hasApplied(Shards.DIRECTORY, mine))) {
             return false;
         }
-        boolean refilled = isHeldByMembers(index) && refill(shard);
+        boolean refilled = replica.history().equals(sync.history()) && isHeldByMembers(index) && refill(shard);
         if (!refilled && replica.leads()) {
             LogResets.resign(replica);
         }

@@ -1,5 +1,6 @@
 package dev.hawser.engine.recovery;
 
+import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.engine.loop.Loop;
@@ -11,6 +12,7 @@ import dev.hawser.peer.message.Message.HistoryAnswer;
 import dev.hawser.peer.message.Message.HistoryAnswer.Hold;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
@@ -87,15 +89,27 @@ public final class HistoryPolls {
         }
     }
 
-    private static HistoryAnswer answer(HostedShard shard, long id) {
+    private HistoryAnswer answer(HostedShard shard, long id) {
         Replica replica = shard.replica;
         Hold hold = switch (replica.incarnation().recoveryStatus()) {
             case EMPTY -> Hold.NOTHING;
             case UNVERIFIED, VOUCHED ->
-                replica.log().committedHistory().equals(replica.history()) ? Hold.COMMITTED : Hold.LOG;
+                hasCommittedInIt(replica) ? Hold.COMMITTED : Hold.LOG;
             case RECOVERED -> Hold.SERVING;
         };
         return new HistoryAnswer(shard.id, id, replica.history(), hold);
+    }
+
+    /** A crash can make a log forget its last commits. The directory's copy shows them all the same. */
+    private boolean hasCommittedInIt(Replica replica) {
+        RaftLog log = replica.log();
+        if (log.committedHistory().equals(replica.history())) {
+            return true;
+        }
+        LogPosition first = log.history().equals(replica.history())
+                ? log.position(replica.history().from().index() + 1)
+                : null;
+        return first != null && loop.directory.hasApplied(replica.shard(), first);
     }
 
     private boolean prevails(RecoveryRecord other, Poll poll) {

@@ -183,7 +183,9 @@ public final class KnownTrust {
             return "a retirement of the authority. Put back the whole bundle";
         }
         if (copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()) {
-            return "a move of the directory. If that was lost with the disks, run `hawser node vouch --accept-loss "
+            return "a move of the directory. If you have put back every data folder, run"
+                    + " `hawser node vouch --accept-loss --put-back`. If only this node missed a recovery, run"
+                    + " `hawser node vouch --accept-loss "
                     + self
                     + "`";
         }

@@ -174,7 +174,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case InHistory m -> writeBody(m.message(), m.history().write(out.u8(IN_HISTORY)));
             case HistoryQuery m -> m.history().write(start(65, m, out).number(m.id()));
             case HistoryAnswer m -> m.history().writeOptional(start(66, m, out).number(m.id())).u8(m.hold().ordinal());
-            case DirectoryHistory m -> m.history().write(out.u8(67));
+            case DirectoryHistory m -> m.history().write(out.u8(67)).bool(m.served());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -234,7 +234,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 57 -> new RollAnswer(Id128.read(in), in.bytes());
             case 58 -> new CommitRequest(in.number());
             case 59 -> new CommitAnswer(in.number(), in.number());
-            case 67 -> new DirectoryHistory(RecoveryRecord.read(in));
+            case 67 -> new DirectoryHistory(RecoveryRecord.read(in), in.bool());
             case IN_HISTORY -> readInHistory(in, entries);
             case 65 -> new HistoryQuery(Shards.read(in), in.number(), Id128.read(in));
             case 66 -> new HistoryAnswer(Shards.read(in), in.number(), RecoveryRecord.readOptional(in),

@@ -279,8 +279,8 @@ public sealed interface Message {
         }
     }
 
-    /** The history that the sender's copy of the directory is in, shown to a peer whose copy it does not hold. */
-    record DirectoryHistory(RecoveryRecord history) implements Message {}
+    /** The history that the sender's copy of the directory is in, and whether its way to the leader is in that too. */
+    record DirectoryHistory(RecoveryRecord history, boolean served) implements Message {}
 
     /** The sender has been vouched for. */
     record Vouched(Vouch vouch) implements Message {}

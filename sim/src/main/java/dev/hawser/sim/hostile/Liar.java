@@ -178,7 +178,7 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.InHistory(record.id(), new Message.Probe(shard, 1)));
         sent(boot, to, new Message.HistoryQuery(shard, 1, record.id()));
         sent(boot, to, new Message.HistoryAnswer(shard, 1, record, Message.HistoryAnswer.Hold.SERVING));
-        sent(boot, to, new Message.DirectoryHistory(record));
+        sent(boot, to, new Message.DirectoryHistory(record, true));
     }
 
     private void attack(int node, Message message, boolean own) {
