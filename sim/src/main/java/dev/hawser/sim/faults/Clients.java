@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tenants that append, retry, read and follow feeds at any node, and now and then try what they may not. */
 public final class Clients implements Watcher {
-    /** A misled member asks for resends hundreds of times a second, and that many volleys would fill the heap. */
-    private static final int MOST_PROVOKED_VOLLEYS = 40;
     private static final List<String> STREAMS = List.of("cart", "ledger", "audit");
     private static final int MAX_ATTEMPTS = 4;
     private static final int VOLLEY_STREAMS = 12;
@@ -53,7 +51,6 @@ public final class Clients implements Watcher {
     private int tenants;
     private int events;
     private boolean stopped;
-    private int provokedVolleys;
 
     public Clients(World world, Operator operator) {
         this.world = world;
@@ -131,8 +128,7 @@ public final class Clients implements Watcher {
     /** A block that is made while a member catches up on some of its shards has entries to skip and to exclude. */
     @Override
     public void arriving(Boot boot, Message message) {
-        if (!stopped && message instanceof Message.Ack ack && ack.resendAfter() >= 0 && dice.oneIn(4)
-                && provokedVolleys++ < MOST_PROVOKED_VOLLEYS) {
+        if (!stopped && message instanceof Message.Ack ack && ack.resendAfter() >= 0 && dice.oneIn(4)) {
             volley(boot, 0);
         }
     }
