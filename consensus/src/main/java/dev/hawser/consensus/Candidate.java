@@ -9,8 +9,10 @@ import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.wire.WireReader;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class Candidate {
     /** For each member that has refused its vote, whom it has voted for, or 0. */
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     /** Those whose pre-votes showed that their votes count in no majority. One that is catching up is slow to send it. */
-    private List<Integer> uncounted = List.of();
+    private final Set<Integer> uncounted = new HashSet<>();
     private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
 
@@ -50,6 +52,9 @@ final class Candidate {
     }
 
     void count(Ballot voted, Vote vote) {
+        if (voted.asBinding().equals(ballot.asBinding()) && !counts(vote)) {
+            uncounted.add(vote.seal().node());
+        }
         if (!voted.equals(ballot) || !ballot.electorate().equals(replica.electors().electorate())
                 || !(replica.role() instanceof Follower follower && follower.electionTimer.runs(this))) {
             return;
@@ -66,7 +71,6 @@ final class Candidate {
             // Not before, since a heartbeat can overtake the resignation that names this replica.
             cause = follower.electionTimer.cause();
             host.elections().began(replica.shard, cause, replica.leader());
-            uncounted = votes.keySet().stream().filter(node -> !hasVoteThatCounts(node)).toList();
             ballot = ballot.asBinding();
             votes.clear();
             Roles.wonPreVotes(replica, proof, this);
@@ -111,8 +115,12 @@ final class Candidate {
 
     private boolean hasVoteThatCounts(int node) {
         Vote vote = votes.get(node);
-        Configuration.Member member = replica.electors().member(node);
-        return vote != null && member != null && Quorum.counts(member, vote.incarnation(), host.peers());
+        return vote != null && counts(vote);
+    }
+
+    private boolean counts(Vote vote) {
+        Configuration.Member member = replica.electors().member(vote.seal().node());
+        return member != null && Quorum.counts(member, vote.incarnation(), host.peers());
     }
 
     private void voteRequest(@Nullable ElectionCertificate basis) {
