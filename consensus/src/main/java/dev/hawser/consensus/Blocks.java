@@ -94,6 +94,7 @@ public final class Blocks {
     private void publish(MemberSet set, Block block, Seal seal, List<Leader> makers) {
         BlockSeal kept = new BlockSeal(block.hashes(), seal);
         HeldBlock taken = new HeldBlock(block, host.now());
+        taken.own = true;
         Replica[] addressed = new Replica[block.size()];
         Arrays.setAll(addressed, entry -> makers.get(entry).replica());
         ReadAhead.of(addressed, ReplicaPeeks.DEPTHS, ReplicaPeeks::toAppend);
@@ -173,6 +174,9 @@ public final class Blocks {
                 early.pollFirstEntry();
             }
         } else if (block.heard(verified, ack.excluded())) {
+            if (block.own) {
+                host.peers().acked(block.takenAt);
+            }
             countSoon(block);
             if (block.isAckedByAll()) {
                 forget(ack.root());

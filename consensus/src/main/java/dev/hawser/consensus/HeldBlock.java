@@ -25,6 +25,8 @@ final class HeldBlock {
 
     final Hash root;
     final long takenAt;
+    /** Whether this node sealed it. */
+    boolean own;
     /** Null where the entry was not taken from this block. */
     private final @Nullable Replica[] replicas;
     private final int[] shards;

@@ -14,6 +14,9 @@ public interface Peers {
     /** Whether the node says that it is slow. Its frames may then come seconds after its heartbeats. */
     boolean isSlow(int node);
 
+    /** Notes that a member has acked a block which this node sealed at that time. */
+    void acked(long sealedAt);
+
     /** Whether the node has been silent for half as long as it is waited for. */
     boolean isLate(int node);
 

@@ -33,6 +33,11 @@ final class Backoff {
         return held;
     }
 
+    /** Has the next relapse count twice. */
+    void lengthenNext() {
+        relapses += relapses < 0 ? 0 : 1;
+    }
+
     void cutShort(long now) {
         until = now - Math.max(0, now - until);
     }

@@ -36,6 +36,7 @@ public final class LeaderScore {
     private long slowDelay;
     /** The share of the shards that it should not lead. */
     private double shed = -GRACE;
+    private boolean allNeeded;
     private long lasting;
     private long delay;
     private String cause = "";
@@ -58,6 +59,7 @@ public final class LeaderScore {
         }
         if (meter.tick(vitals, paused)) {
             long rival = rival();
+            allNeeded = partners.areAllNeeded();
             DelayMeter.Sample sample = meter.take(partners.ofMajority(view::roundTrip), rival <= harmless);
             given.add(sample.given());
             offered.add(sample.offered());
@@ -91,6 +93,7 @@ public final class LeaderScore {
         }
         if (over && shed > 0) {
             if (!isSlow()) {
+                rest.lengthenNext(); // Callers have paid for a relapse, unlike a failed trial.
                 loop.platform.log("appends take " + lasting / 1_000_000 + " ms here, mostly in " + cause + ", and "
                         + rival / 1_000_000 + " ms at its peers");
             }
@@ -151,6 +154,16 @@ public final class LeaderScore {
     /** Whether a shard should stay where it has the second delay, and not return to the first. That takes less than being slow. */
     public boolean isFarLonger(long one, long other) {
         return one > Math.max(harmless / 4, (long) (TIMES_SLOWER * other));
+    }
+
+    /**
+     * Where every member is needed, one that cannot send delays all leaders' commits alike. Only its own entries are late at
+     * every partner, so a leader is then timed to its first ack.
+     */
+    public void acked(long sealedAt) {
+        if (allNeeded) {
+            meter.committed(sealedAt);
+        }
     }
 
     public void onTrial(int from, Message.Trial asked) {

@@ -17,7 +17,11 @@ final class Partners {
     private static final int MOST_SETS = 16;
 
     /** The other voters of so many of this node's shards. */
-    private record VoterSet(List<Integer> others, long shards) {}
+    private record VoterSet(List<Integer> others, long shards) {
+        int needed() {
+            return (others.size() + 1) / 2;
+        }
+    }
 
     private final FailureDetector view;
     /** With those that are only joining or leaving. */
@@ -64,12 +68,18 @@ final class Partners {
         return voters.stream().filter(view::reachable).toList();
     }
 
+    /** Whether a commit needs every voter that is reached, in the largest set. */
+    boolean areAllNeeded() {
+        return !sets.isEmpty()
+                && sets.getFirst().others.stream().filter(view::reachable).count() == sets.getFirst().needed();
+    }
+
     /** The least figure that enough voters keep within to make a majority with this node, in half of its shards; or 0. */
     long ofMajority(IntToLongFunction figure) {
         List<Map.Entry<Long, Long>> shardsByFigure = new ArrayList<>();
         for (VoterSet set : sets) {
             long[] sorted = sorted(set.others, figure);
-            int needed = (set.others.size() + 1) / 2;
+            int needed = set.needed();
             if (needed > 0 && sorted.length >= needed) {
                 shardsByFigure.add(Map.entry(sorted[needed - 1], set.shards));
             }

@@ -70,6 +70,7 @@ public final class ReplicaHost implements Host, Peers {
     private final FailureDetector failureDetector;
     private final CatchUp catchUp;
     private final Timing timing;
+    private final ResendRequests resendRequests;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
     /** The incarnation ids under which the founders of histories count. */
     private final Set<Long> founders = new HashSet<>();
@@ -96,6 +97,7 @@ public final class ReplicaHost implements Host, Peers {
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
+        resendRequests = new ResendRequests(timing.retry() / 3);
         nextBackgroundChangeAt = loop.now();
         stallLoggedAt = loop.now();
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
@@ -169,7 +171,9 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public void send(int node, Message message) {
-        flusher.send(node, message);
+        if (!resendRequests.isRepeat(message, loop.now())) {
+            flusher.send(node, message);
+        }
     }
 
     @Override
@@ -404,6 +408,11 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean isSlow(int node) {
         return failureDetector.health(node) == NodeHealth.SLOW;
+    }
+
+    @Override
+    public void acked(long sealedAt) {
+        failureDetector.score.acked(sealedAt);
     }
 
     @Override

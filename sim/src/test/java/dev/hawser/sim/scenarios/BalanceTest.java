@@ -71,6 +71,20 @@ class BalanceTest {
         });
     }
 
+    @Test
+    void itLosesThemWithTwoOtherMembersDown() {
+        play((s, load) -> {
+            s.d.kill();
+            s.e.kill();
+            load.run(2);
+            s.a.choke(3 * TRICKLE);
+            load.run(5);
+            assertEquals(0, load.led(s.a));
+            // Its acks are needed, and wait behind the padding until a trial has failed.
+            assertAtMost(700, load.run(3));
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"25, 60, 2", "50, 45, 1", "150, 470, 6"})
     void aLeaderThatStuttersHandsOver(int pause, int run, int seconds) {
@@ -95,7 +109,8 @@ class BalanceTest {
             burden(load, s.a, 15);
             load.run(2);
             assertAtMost(1, load.led(s.a));
-            load.run(110);
+            assertAtMost(25, load.run(2));
+            load.run(58);
             assertAtMost(2 * own, load.movesIn(60));
             assertNoCallFailed(load);
         });
@@ -109,6 +124,7 @@ class BalanceTest {
             load.run(70);
             long kept = load.led(s.a);
             assertAtMost(2, kept);
+            assertAtMost(25, load.run(2));
             List<Runnable> ends = s.allBut(s.a).stream().map(node -> node.stutter(() -> 190 * MILLI, 23 * MILLI))
                     .toList();
             s.within(6 * SECOND, "A leads more", () -> load.led(s.a) > kept);

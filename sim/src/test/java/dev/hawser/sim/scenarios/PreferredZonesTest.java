@@ -78,6 +78,12 @@ class PreferredZonesTest {
             s.e.choke(50_000);
             load.run(3);
             assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
+            load.run(2);
+            long slowest = load.run(2);
+            assertTrue(slowest < 300, slowest + " ms, of which the distance is 70");
+            s.e.choke(5_000);
+            load.run(6);
+            assertEquals(0, load.led(s.e));
             s.e.choke(0);
         });
     }
