@@ -5,7 +5,7 @@ code, tests and reviews of this project were made by models. For today's product
 
 Start with [what we took from prior art](prior-art-and-measurements.md), then
 [the consensus core](raft-without-trusted-numbers.md). [`bugs/`](bugs) has one file for each bug that model testers found in
-`b6150dae` or in its fixes: how it showed, its cause, its fix and its test.
+`b6150dae` or later: how it showed, its cause, its fix and its test.
 
 - [One rule for the client: signed routes and leases](client-trust.md)
 - [One round for every client](one-round.md)
@@ -104,3 +104,11 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A full disk must not stall its shards, or stay full](full-disks.md)
 - [The cost of archiving](the-cost-of-archiving.md)
 - [The directory starts from a base](directory-base.md)
+- [Named recoveries](named-recoveries.md), and [histories in the archive and in cursors](histories-in-the-archive.md)
+- [Going on without a lost member](lost-members.md)
+- [A drill has an authority that nobody endorses](drills.md)
+- [Growing a shard retires keys](growth-retires-keys.md)
+- [Running beside an earlier release only from level 3](level-4.md)
+- [Format 4](format-4.md), and [whether it must send fewer bytes](bytes-on-separate-machines.md)
+- [Consumers' keys, and keys that expire](keys-that-expire.md)
+- [The Java client as one jar](client-jar.md), [a TypeScript client](typescript-client.md), and [connectors for Kafka Connect](kafka.md)
