@@ -123,10 +123,14 @@ public final class HistoryPolls {
                 || (other.replaces(replica.history().id()) && (blank || (tookEffect(other, poll) && isOver(poll))));
     }
 
-    /** A command that died half-way leaves a record that never did. A retired authority's holder could sign one now. */
+    /**
+     * A command that died half-way leaves a record that never did. A retired authority's holder could sign one now, so that takes more
+     * than one member's word.
+     */
     private boolean tookEffect(RecoveryRecord history, Poll poll) {
-        return history.authority() >= loop.directory.authorityFloor()
-                && poll.answers.values().stream().anyMatch(answer -> holds(answer, history, Hold.COMMITTED));
+        long needed = history.authority() < loop.directory.authorityFloor() ? 2 : 1;
+        return poll.answers.values().stream().filter(answer -> holds(answer, history, Hold.COMMITTED))
+                .count() >= needed;
     }
 
     /** Whether no majority can still hold this replica's history, as one does that was put back to before a recovery. */

@@ -88,6 +88,23 @@ class NamedHistoriesTest {
     }
 
     @Test
+    void aRecoveryOutlivesTheAuthorityThatSignedIt() {
+        play(s -> {
+            Runnable findDisk = recoverFromC(s);
+            s.operator.rotateAuthority();
+            s.until("the old one is retired",
+                    () -> s.nodes.stream().allMatch(node -> node.boot().engine().directory().authorityFloor() == 1));
+            s.run(5 * SECOND);
+            List.of(s.b, s.c).forEach(Machine::kill);
+            findDisk.run();
+            s.a.start();
+            s.run(5 * SECOND);
+            startAll(s);
+            assertEquals(3, s.commit().version());
+        });
+    }
+
+    @Test
     void aVouchTakesTheNextTerm() {
         play(s -> {
             long term = s.replica(s.a).term();
@@ -256,8 +273,9 @@ class NamedHistoriesTest {
         });
     }
 
-    @Test
-    void aNodeWithOrdersThatWereGivenUpFollowsTheDirectoryAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWithOrdersThatWereGivenUpFollowsTheDirectoryAgain(boolean allRestart) {
         Stage.play(s -> {
             s.endChecks();
             s.endsDown();
@@ -272,7 +290,8 @@ class NamedHistoriesTest {
             s.acceptLoss(DIRECTORY);
             s.acceptLoss(0);
             s.run(3 * SECOND);
-            s.e.start();
+            s.nodes.stream().filter(_ -> allRestart).forEach(Machine::kill);
+            s.nodes.forEach(Machine::start);
             s.until("E has the others' copy",
                     () -> s.e.boot().engine().directory().position()
                             .equals(s.d.boot().engine().directory().position()));
