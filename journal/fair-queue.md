@@ -40,3 +40,5 @@ is proposed, which is more than the largest of the skewed load needs. And a tena
 - Eight or more equal flooders are each within an eighth. That is overload, and is left to the door.
 - A node sees only the neighbours that it leads.
 - The queue is by bytes. A flood of tiny appends that fills the loop is held only once it has 64 KiB proposed.
+
+The rule for the window [was later replaced](windows-follow-commit-time.md), because it starved a tenant when commits were slow.

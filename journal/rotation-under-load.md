@@ -37,3 +37,27 @@ its peers, and compiles some 130 methods: about 250 ms of a core that had 20 to 
 
 Two more changes followed, and neither was priced by itself on boxes. Callers are moved as fast as the node's room allows, from 33 a second down to 6. At first any room over 30% got the full rate, which filled such boxes within a second; it now takes 60%. And certificates' signatures are checked in native
 code (`NativeEcdsa`): the JDK's own took 0.9 to 1.1 s for the first 60, while it was interpreted, and the native one takes under 0.1 s.
+
+## A client that is short of time
+
+On 450 machines, one client that had lost half its CPU to its host had 1,601 calls fail in a rotation. We copied that with the real client and 450 stand-in nodes, which had
+real client ports and answered from memory. The client had three threads, 1,350 connections and 2,000 appends a second. It ran on one core, and was stopped for 20 ms in every 40.
+
+The nodes asked within 6 s, and the client began every handshake at once. It fell a second behind, so the nodes closed their old connections, and it then took them for
+failed and tried other members and tunnels. A third of its profile was the compiler.
+
+| Option | |
+|---|---|
+| Every node waits longer for every connection | Not built. One idle tunnel or frozen client would slow each rotation. |
+| A fixed pace of handshakes | Not built. It would slow the rotation for clients that have time. |
+| **The client answers with a ping, for which the node waits 15 s. It rests between handshakes as its timers run late** (`Renewals`) | Chosen. It needs no new message. An older node still closes after a second. |
+
+| Two runs each, on a busy machine | The slowest call | Handshakes | Until every key could be retired |
+|---|---|---|---|
+| Before; the second run was profiled, and cut short | 7.1 s, and one timed out; over 6.5 s | 1,783; over 1,541 | 8 s |
+| After | 1.3 s; 0.8 s. None failed. | 1,355 | 19 s |
+
+Its calls take 70 ms otherwise, so the rotation still shows. It has not been run against hundreds of real nodes.
+
+Two things would have held up every rotation for those 15 s. A node's probe of its peers' client ports pings all the time, and now connects again when asked. And a
+connection that owes a long poll never drains, so the client closes it a second after its successor has opened.

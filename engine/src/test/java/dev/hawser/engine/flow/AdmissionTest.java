@@ -9,6 +9,7 @@ import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -228,6 +229,13 @@ class AdmissionTest {
         });
         run(2000, () -> offer(one, 12));
         assertAllServed(neighbour);
+    }
+
+    @Test
+    void manyTenantsQueueMoreThanAFailureTimeoutInAThinLink() {
+        capacity = 1;
+        run(10_000, () -> offer(many, 2));
+        KnownBug.shows("ms of appends", () -> assertTrue(pipe.size() < 600, pipe.size() + " ms of appends"));
     }
 
     @Test
