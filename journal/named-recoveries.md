@@ -15,7 +15,7 @@ disk turned up with a higher term, won an election, and overwrote four healthy r
 5. The record goes to the archive, and only then to those replicas, its founders. A founder takes it only while it is still halted for that very command.
 6. Founders have lost nothing in the new history, so they count at once, even with empty disks. Only a log that holds the chosen position may stand.
 7. Any other replica changes its history in two cases only. Either a majority of the members now serve another one.
-8. Or another one has committed an entry and names this one as replaced, and no majority of the members' disks can still hold this one. With neither proof it waits.
+8. Or another one names this one as replaced, has an entry that is committed or on a majority, and no majority of the members' disks can still hold this one. With neither proof it waits.
 9. A replica that changes its history keeps its log only if the new history keeps all of it. Otherwise it sets the log aside, and copies afresh.
 10. It counts as having lost its disk, unless its log is from before a recovery that it had no part in.
 
@@ -53,9 +53,9 @@ within a history, which rule 3 allows. It was run before the rules were written 
 
 | Nodes | Recoveries | Disks lost or put back | Restarts | States | Safe |
 |---|---|---|---|---|---|
-| 3 | 2 | 2 | 0 | 165,143 | yes |
-| 3 | 1 | 4 | 1 | 286,063 | yes |
-| 5 | 1 | 2 | 0 | 73,731 | yes |
+| 3 | 2 | 2 | 0 | 187,489 | yes |
+| 3 | 1 | 4 | 1 | 321,223 | yes |
+| 5 | 1 | 2 | 0 | 98,838 | yes |
 
 Each of its seven conditions, left out, gives a counterexample. That for "no majority still holds this one" needs more than two disks. Rule 10 gave none, since it matters only once a majority of the disks
 are bad. It stays, because it then turns a silent loss into a wait. The model takes a poll's answers as of one instant, and has no moves, trims or directory. The simulator has those.
@@ -70,11 +70,35 @@ A cluster needs every node and its directory to raise its level, so one that nee
 | Keep the old rules below level 4 | It keeps the loss, and all the code. |
 | Let the record be its own gate | Chosen. An emptied node does not know the level in any case. |
 
-Nothing new is sent or stored until an operator signs a record. The command refuses while a node that would take part runs the release before. A node that stores a record raises its folder's format, so
+This is the one exception to the rule that a new format waits for its level, and it ends the way back, which the command says. Nothing new is sent or stored until an operator signs a record. The command refuses while a node that would take part runs the release before. A node that stores a record raises its folder's format, so
 that release refuses the folder by name. One that was away and still runs it hears nothing of the new history, and is not heard.
 
 A term that leapt in an earlier release's recovery is now only a large number. That recovery has no name, and neither has a put-back with no command. For those, `LogAudit` and the check of a base's descent remain.
 Below level 4 a voter still grants a leap to a vouched candidate, so that a plain vouch works in the middle of a roll.
+
+## The directory
+
+Every node has a copy of the directory, which travels as deltas, outside rule 3. So a node that was away may have entries that were given up. It cuts its copy back and restarts (`DirectoryRewind`).
+
+Rule 4's majority is counted by the directory's placement, and a recovered directory may have lost a move. A model tester so had one shard served by both sides of that move. Three changes followed.
+The command first applies the orders that only the archive has, so with an archive hardly any is lost. While the directory is down, silent nodes that are enough to serve a shard must all be named, as stopped.
+And a replica on the far side of a lost move is set aside (`LostMoves`). Nodes that are named, and were only cut off, still serve their own callers until they hear a peer. Nothing can reach them sooner.
+
+## What the first version missed
+
+The model passed at once. These came from the simulator's random recoveries, from running the manual, and from a model tester on real processes.
+
+| It showed as | Cause | Change |
+|---|---|---|
+| Emptied founders stopped copying a long log | They were the majority, so nobody could prove a commit, and they ran out of room for uncommitted entries. | A founder with no room commits what it has copied, up to the signed position. |
+| A reader skipped events | The chosen log had an uncommitted tail, so the histories parted before the chosen position. | The record also has that log's commit. |
+| No order could be given after a put-back | The admin profile knew a later directory. | The command rewrites it, and keeps its retired keys. |
+| A set of nodes that was away together never rewound | It waited for most of its peers, which were that set. | It also rewinds when its way to the leader is through another history. |
+| With that rule alone, the directory never elected after a restart of all | A voter with the longer, given-up copy asked the candidate for its version, and there was no leader to rewind it. | Both rules stay. |
+| An old disk held a shard up after a rotation of the authority | A retired authority's record counted for nothing. | It counts on two members' word. |
+| A member never joined founders that had lost power at once | They had forgotten the commit. | An entry on a majority is proof too. |
+
+The aim was less code, and that was missed. The leap, the accepted loss's states and the repeated vouches are gone. But halting, polling, setting aside and rewinding are new, and do what an operator did by hand, or nobody did.
 
 ## Not chosen
 

@@ -188,7 +188,8 @@ final class RecoveryModel {
         int serving = s.nodes(disk -> disk.history == other && disk.status == Status.RECOVERED);
         boolean named = s.replaces(other, mine.history);
         boolean over = !breaks(Rule.THE_OTHER_NAMES_THIS_ONE, named)
-                && !breaks(Rule.THE_OTHER_HAS_COMMITTED, s.nodes(disk -> s.entries.get(disk.log).history == other) != 0)
+                && !breaks(Rule.THE_OTHER_HAS_COMMITTED, s.nodes(disk -> s.entries.get(disk.log).history == other) != 0
+                        || isMajority(s.nodes(disk -> disk.history == other && disk.status != Status.EMPTY)))
                 && !breaks(Rule.NO_MAJORITY_HOLDS_THIS_ONE,
                         !isMajority(s.nodes(disk -> disk.history == mine.history && disk.status != Status.EMPTY)));
         if ((serving != 0 && !breaks(Rule.THE_OTHER_IS_SERVED_BY_A_MAJORITY, isMajority(serving))) || over

@@ -1,6 +1,5 @@
 package dev.hawser.engine.recovery;
 
-import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.engine.loop.Loop;
@@ -12,7 +11,6 @@ import dev.hawser.peer.message.Message.HistoryAnswer;
 import dev.hawser.peer.message.Message.HistoryAnswer.Hold;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
@@ -89,27 +87,22 @@ public final class HistoryPolls {
         }
     }
 
-    private HistoryAnswer answer(HostedShard shard, long id) {
+    private static HistoryAnswer answer(HostedShard shard, long id) {
         Replica replica = shard.replica;
         Hold hold = switch (replica.incarnation().recoveryStatus()) {
             case EMPTY -> Hold.NOTHING;
             case UNVERIFIED, VOUCHED ->
-                hasCommittedInIt(replica) ? Hold.COMMITTED : Hold.LOG;
+                holdOfLog(replica);
             case RECOVERED -> Hold.SERVING;
         };
         return new HistoryAnswer(shard.id, id, replica.history(), hold);
     }
 
-    /** A crash can make a log forget its last commits. The directory's copy shows them all the same. */
-    private boolean hasCommittedInIt(Replica replica) {
-        RaftLog log = replica.log();
-        if (log.committedHistory().equals(replica.history())) {
-            return true;
+    private static Hold holdOfLog(Replica replica) {
+        if (replica.log().committedHistory().equals(replica.history())) {
+            return Hold.COMMITTED;
         }
-        LogPosition first = log.history().equals(replica.history())
-                ? log.position(replica.history().from().index() + 1)
-                : null;
-        return first != null && loop.directory.hasApplied(replica.shard(), first);
+        return replica.log().history().equals(replica.history()) ? Hold.OPENED : Hold.LOG;
     }
 
     private boolean prevails(RecoveryRecord other, Poll poll) {
@@ -125,12 +118,13 @@ public final class HistoryPolls {
 
     /**
      * A command that died half-way leaves a record that never did. A retired authority's holder could sign one now, so that takes more
-     * than one member's word.
+     * than one member's word. A majority's logs show it even if a crash has made them all forget the commit.
      */
     private boolean tookEffect(RecoveryRecord history, Poll poll) {
         long needed = history.authority() < loop.directory.authorityFloor() ? 2 : 1;
         return poll.answers.values().stream().filter(answer -> holds(answer, history, Hold.COMMITTED))
-                .count() >= needed;
+                .count() >= needed
+                || isMajority(placement(poll).current(), node -> holds(poll.answers.get(node), history, Hold.OPENED));
     }
 
     /** Whether no majority can still hold this replica's history, as one does that was put back to before a recovery. */

@@ -272,6 +272,8 @@ public sealed interface Message {
         public enum Hold {
             /** It has lost data, and not caught up. */
             NOTHING, LOG,
+            /** Its log has an entry that was made in this history. */
+            OPENED,
             /** It has committed an entry that was made in this history. */
             COMMITTED,
             /** It is recovered. */

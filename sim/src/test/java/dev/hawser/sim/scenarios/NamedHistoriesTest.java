@@ -105,6 +105,21 @@ class NamedHistoriesTest {
     }
 
     @Test
+    void aMemberJoinsFoundersThatLostPowerAtOnce() {
+        play(s -> {
+            s.c.kill();
+            s.a.wipe();
+            s.a.start();
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            s.leader(List.of(s.a, s.b));
+            List.of(s.a, s.b).forEach(Machine::cutPower);
+            startAll(s);
+            assertEquals(2, s.commit().version());
+        });
+    }
+
+    @Test
     void aVouchTakesTheNextTerm() {
         play(s -> {
             long term = s.replica(s.a).term();
