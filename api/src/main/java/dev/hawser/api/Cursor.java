@@ -25,7 +25,7 @@ public final class Cursor {
     /** Has no fingerprints, and keeps the stream's name out of the text. */
     private static final int FORMAT_1 = 1;
     /**
-     * Has no list of histories, and is written unless one is needed, since earlier releases read no other. It says that every place
+     * Has no list of histories, and is written unless one is needed, since earlier releases read no other. It says that a place
      * is in the original history by a mark that means nothing to them: a skip of 0, or failing that {@link #markIn}.
      */
     private static final int FORMAT_2 = 2;
@@ -125,7 +125,6 @@ public final class Cursor {
         List<Integer> histories = format == FORMAT ? in.list(MOST_SHARDS, Cursor::readInt) : List.of(Anchor.UNKNOWN);
         int flagBits = format != FORMAT_1 ? FLAG_BITS : 1;
         List<Place> places = new ArrayList<>();
-        boolean marked = false;
         do {
             WireReader.require(places.size() < MOST_SHARDS, "too many shards");
             long packed = in.number();
@@ -134,13 +133,15 @@ public final class Cursor {
             boolean known = (flags & HAS_FINGERPRINT) != 0;
             places.add(new Place(places.size(), packed >> flagBits, (flags & HAS_SKIP) == 0 ? 0 : in.smallNumber(),
                     known ? readInt(in) : Anchor.UNKNOWN, known ? readOneOf(histories, in) : Anchor.UNKNOWN));
-            marked |= (flags & HAS_SKIP) != 0 && places.get(places.size() - 1).skip == 0;
+            Place last = places.get(places.size() - 1);
+            if ((flags & HAS_SKIP) != 0 && takesMark(last)) {
+                places.set(last.slot, original(last));
+            }
         } while (in.hasMore());
         boolean markedInTurn = turns / places.size() == markIn(places);
-        if (marked || markedInTurn) {
-            places.replaceAll(place -> place.fingerprint == Anchor.UNKNOWN
-                    ? place
-                    : new Place(place.slot, place.after, place.skip, place.fingerprint, Anchor.ORIGINAL));
+        if (format == FORMAT_2 && (markedInTurn || places.stream().filter(Cursor::takesMark).map(Place::history)
+                .distinct().toList().equals(List.of(Anchor.ORIGINAL)))) {
+            places.replaceAll(place -> place.fingerprint == Anchor.UNKNOWN ? place : original(place));
         }
         Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream), places.toArray(Place[]::new));
         cursor.turnTo(turns % places.size(), markedInTurn ? 0 : turns / places.size());
@@ -150,6 +151,14 @@ public final class Cursor {
     /** A count of pages that no turn reaches. An earlier release may keep it as it moves on, so it fits only these places. */
     private static int markIn(List<Place> places) {
         return LEAST_MARK + (places.stream().mapToInt(Place::fingerprint).sum() & (LEAST_MARK - 1));
+    }
+
+    private static boolean takesMark(Place place) {
+        return place.skip == 0 && place.fingerprint != Anchor.UNKNOWN;
+    }
+
+    private static Place original(Place place) {
+        return new Place(place.slot, place.after, place.skip, place.fingerprint, Anchor.ORIGINAL);
     }
 
     private static int readInt(WireReader in) {
@@ -219,12 +228,13 @@ public final class Cursor {
     public String text() {
         List<Integer> histories = Arrays.stream(places).filter(place -> place.fingerprint != Anchor.UNKNOWN)
                 .map(Place::history).distinct().toList();
-        boolean original = histories.equals(List.of(Anchor.ORIGINAL));
-        int markedSlot = Arrays.stream(places).filter(place -> original && place.skip == 0).mapToInt(Place::slot)
-                .findFirst().orElse(-1);
-        boolean marksTurn = original && markedSlot < 0 && places.length <= Integer.MAX_VALUE / (2 * LEAST_MARK);
-        boolean named = markedSlot < 0 && !marksTurn
-                && histories.stream().anyMatch(history -> history != Anchor.UNKNOWN);
+        boolean named = histories.stream().anyMatch(history -> history != Anchor.UNKNOWN && history != Anchor.ORIGINAL);
+        // A place inside an entry has no mark of its own, and the others' would be taken for it.
+        boolean marks = !named
+                && Arrays.stream(places).allMatch(place -> place.skip == 0 || place.history == Anchor.ORIGINAL);
+        boolean marksTurn = marks && Arrays.stream(places).anyMatch(place -> place.skip > 0)
+                && Arrays.stream(places).noneMatch(Cursor::takesMark)
+                && places.length <= Integer.MAX_VALUE / (2 * LEAST_MARK);
         WireWriter out = new WireWriter().u8(named ? FORMAT : FORMAT_2)
                 .optional(feed.stream, (name, to) -> to.string(name))
                 .number(turn + (long) (marksTurn ? markIn(Arrays.asList(places)) : pagesInTurn) * places.length);
@@ -233,7 +243,7 @@ public final class Cursor {
         }
         for (Place place : places) {
             boolean known = place.fingerprint != Anchor.UNKNOWN;
-            boolean skips = place.skip > 0 || place.slot == markedSlot;
+            boolean skips = place.skip > 0 || (marks && place.history == Anchor.ORIGINAL);
             out.number(place.after << FLAG_BITS | (skips ? HAS_SKIP : 0) | (known ? HAS_FINGERPRINT : 0));
             if (skips) {
                 out.number(place.skip);
@@ -241,7 +251,7 @@ public final class Cursor {
             if (known) {
                 writeInt(place.fingerprint, out);
             }
-            if (known && histories.size() > 1) {
+            if (named && known && histories.size() > 1) {
                 out.number(histories.indexOf(place.history));
             }
         }

@@ -320,6 +320,26 @@ class FeedsTest {
         }
     }
 
+    /** Each place is at the start, after an entry or inside one, and has been read since the upgrade or not. */
+    @Test
+    void soIsOneThatHasGainedOnlySomeNamesAndNoPlaceIsGivenAFalseOne() {
+        for (int mix = 0; mix < 125; mix++) {
+            Cursor cursor = Cursor.start(new Cursor.Feed("c", null, null), 3);
+            int[] kinds = {mix % 5, mix / 5 % 5, mix / 25};
+            IntStream.range(0, 3).filter(slot -> kinds[slot] < 4)
+                    .forEach(slot -> cursor.moveTo(new Cursor.Place(slot, 9, kinds[slot] / 2, 77, kinds[slot] % 2)));
+            assertEquals(2, Base64.getUrlDecoder().decode(cursor.text())[0]);
+            Cursor read = Cursor.decode(cursor.text(), cursor.feed());
+            for (int slot = 0; slot < 3; slot++) {
+                boolean mayLoseItsName = IntStream.of(kinds).anyMatch(kind -> kind == 2)
+                        || (kinds[slot] == 3 && IntStream.of(kinds).anyMatch(kind -> kind == 0));
+                if (kinds[slot] % 2 == 0 || !mayLoseItsName) {
+                    assertEquals(cursor.place(slot), read.place(slot));
+                }
+            }
+        }
+    }
+
     private static void assertBadToken(Feeds feeds, FeedScope scope, String cursor) {
         assertEquals(ErrorCode.BAD_TOKEN,
                 assertThrows(HawserException.class, () -> feeds.page(scope, cursor, 1)).code());
