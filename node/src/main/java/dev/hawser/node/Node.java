@@ -130,6 +130,7 @@ public final class Node implements NodeContext, AutoCloseable {
             Directory directory = startDirectory(parts, genesis, build, store);
             FallBack fallBack = new FallBack(parts, directory, directory.version());
             wiring = new Wiring(parts, directory, store);
+            onClose(threads::awaitKeyFiles);
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);

@@ -10,17 +10,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
 public final class NodeThreads implements AutoCloseable {
     private static final int IDLE_SECONDS = 10;
+    private static final long KEY_FILES_SECONDS = 5;
     /** With so many, the compiler finds a core that the node does not need. */
     private static final int ROOMY_CORES = 8;
     /** They mostly wait: a read of S3 takes 100 to 200 ms. */
@@ -154,6 +157,13 @@ public final class NodeThreads implements AutoCloseable {
     /** For the files of a bundle. */
     public Executor keys() {
         return keys;
+    }
+
+    /** Waits for the writes to bundles that are under way, which must not outlast their node's lock on its data folder. */
+    public void awaitKeyFiles() throws InterruptedException, ExecutionException, TimeoutException {
+        if (!keys.isShutdown()) {
+            keys.submit(() -> {}).get(KEY_FILES_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
     @Override
