@@ -37,6 +37,12 @@ With every data folder put back, the members agree, and only the archive knows b
 - That would let a put-back during an outage serve before any record exists. So a node counts its starts in its bundle and its data folder, and a folder with fewer keeps waiting.
   Whole bundles that are put back during an outage, or a copy from the same run, still cannot be told from a power cut. The leader raises an alarm once the store is back.
 
+## The simulator
+
+`sim/run --recover` was run on 100 seeds with the fixes out. With histories not kept apart, no check of a base and no search of the archive, a found disk overwrote healthy replicas
+in 8 seeds. With a recovery's term also taken from a clock, as it used to be, that happened in 2, and in none once the clocks were kept right.
+The mode's first runs on the real code found four stalls, among them founders that could not copy a log longer than their room for uncommitted entries.
+
 ## A cursor
 
 `accept_loss` moved a reader to the cut, on the assumption that its log was the same up to there. A reader of another branch skipped the events between the two.
