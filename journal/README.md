@@ -112,3 +112,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Format 4](format-4.md), and [whether it must send fewer bytes](bytes-on-separate-machines.md)
 - [Consumers' keys, and keys that expire](keys-that-expire.md)
 - [The Java client as one jar](client-jar.md), [a TypeScript client](typescript-client.md), and [connectors for Kafka Connect](kafka.md)
+- [Windows follow the commit time](windows-follow-commit-time.md), and [filling long links](long-links.md)
