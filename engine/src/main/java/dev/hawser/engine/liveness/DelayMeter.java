@@ -4,6 +4,8 @@ import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -19,6 +21,7 @@ public final class DelayMeter {
     private static final double LIGHT_WEIGHT = 2e6;
     /** A second, to each member. */
     private static final double HEAVY_BYTES = 1e6;
+    private static final double BUSY_BYTES = 20e3;
     private static final double RATE_MEMORY_NANOS = 500e6;
 
     /**
@@ -34,6 +37,7 @@ public final class DelayMeter {
     private static final class Rate {
         double bytes;
         double weight;
+        double peakBytes;
     }
 
     private final Loop loop;
@@ -108,6 +112,19 @@ public final class DelayMeter {
     double shortfall() {
         Rate own = rates.get(loop.self());
         return rates.values().stream().mapToDouble(rate -> rate.bytes).max().orElse(0) - (own == null ? 0 : own.bytes);
+    }
+
+    /** The other leaders that were busy, and since the last call have come to send less than a quarter as much. */
+    List<Integer> takeQuietened() {
+        List<Integer> leaders = new ArrayList<>();
+        rates.forEach((leader, rate) -> {
+            rate.peakBytes = Math.max(rate.peakBytes, rate.bytes);
+            if (leader != loop.self() && rate.peakBytes > Math.max(BUSY_BYTES, 4 * rate.bytes)) {
+                rate.peakBytes = 0;
+                leaders.add(leader);
+            }
+        });
+        return leaders;
     }
 
     /** Below level 4 a peer's figure may leave out commits and syncs, so this node's commits would look slow beside it. */

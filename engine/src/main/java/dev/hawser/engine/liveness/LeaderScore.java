@@ -18,6 +18,8 @@ public final class LeaderScore {
     private static final double LARGE_STEP = 0.2;
     /** The first steps move nothing. Where all delays are long, a hiccup outlasts many samples. */
     private static final double GRACE = 0.25;
+    /** More than a jumbo frame. */
+    private static final int LARGE_PACKET_BYTES = 9200;
     private static final double GOLDEN_RATIO = 0.6180339887;
 
     public final DelayMeter meter;
@@ -58,6 +60,7 @@ public final class LeaderScore {
             trial.send();
         }
         if (meter.tick(vitals, paused)) {
+            probeQuietLeaders();
             long rival = rival();
             allNeeded = partners.areAllNeeded();
             DelayMeter.Sample sample = meter.take(partners.ofMajority(view::roundTrip), rival <= harmless);
@@ -81,6 +84,18 @@ public final class LeaderScore {
                 .min()
                 .orElse(abroad);
         return Math.clamp(nearby, partners.median(view::delay), abroad);
+    }
+
+    /**
+     * A leader whose path drops large packets gets no appends to be slow with, and heartbeats and acks still reach it. One large
+     * message then blocks its link, which is closed as dead, and its shards elect other leaders.
+     */
+    private void probeQuietLeaders() {
+        for (int leader : meter.takeQuietened()) {
+            if (meter.countsCommits()) {
+                flusher.send(leader, new Message.Trial(loop.now(), new byte[LARGE_PACKET_BYTES]));
+            }
+        }
     }
 
     private void judge(DelayMeter.Sample sample, long rival) {

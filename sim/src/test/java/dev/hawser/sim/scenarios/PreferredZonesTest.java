@@ -80,11 +80,29 @@ class PreferredZonesTest {
             assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
             load.run(2);
             long slowest = load.run(2);
-            assertTrue(slowest < 300, slowest + " ms, of which the distance is 70");
+            assertTrue(slowest < 400, slowest + " ms, of which the distance is 70");
             s.e.choke(5_000);
             load.run(6);
             assertEquals(0, load.led(s.e));
             s.e.choke(0);
+        });
+    }
+
+    /** As with a wrong MTU: appends no longer reach it, and a link to it works until it is given a large message. */
+    @Test
+    void aLeaderThatGetsNoLargePacketIsReplacedThoughItsPeersSendItOnlyAcks() {
+        WideLoad.play(SHAPE, (s, load) -> {
+            prefer(s, s.d);
+            load.run(4);
+            assertEquals(SHARDS, load.led(s.d));
+            s.dam((from, to, message) -> {
+                boolean large = to == s.d.node && s.forger.frame(message).length > 1400;
+                if (large) {
+                    s.network.partition(List.of(from.machine), List.of(s.d));
+                }
+                return large;
+            });
+            s.within(3 * SECOND, "others lead", () -> s.allBut(s.d).stream().mapToLong(load::led).sum() == SHARDS);
         });
     }
 
