@@ -87,7 +87,7 @@ class CodecTest {
             byte[] changed;
             try {
                 changed = codec.encode(lie.tell().get());
-            } catch (IllegalArgumentException negativeNumber) {
+            } catch (IllegalArgumentException | MalformedException numberOutOfRange) {
                 continue;
             }
             assertFalse(Arrays.equals(codec.encode(value), changed), lie.field());
