@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.hawser.api.Event;
 import dev.hawser.cli.cluster.Ports;
@@ -26,6 +27,8 @@ class LongDrillTest {
             real.ok("archive flush --timeout 60");
             Vaults.copy(dir.resolve("vault"), copy);
             real.ok(Vaults.restore(copy, dir.resolve("drill"), 3) + " --drill");
+            String drillsKey = Profile.load(dir.resolve("drill/admin.profile")).key();
+            assertNull(real.running(1).engine().directory().authenticate(drillsKey));
         }
         try (var drill = Vaults.restored(dir.resolve("drill"), 4, 5, 6)) {
             drill.ok("keys rotate --authority");

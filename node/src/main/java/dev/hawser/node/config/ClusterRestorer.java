@@ -39,6 +39,7 @@ public final class ClusterRestorer {
     private final Authority authority;
     private final EraFounder founder;
     private final ArchivedDirectory archived;
+    private final boolean drill;
 
     /**
      * Throws {@link RestoreException} unless {@code held} has the archive's newest authority, or one that only restores
@@ -47,6 +48,7 @@ public final class ClusterRestorer {
     public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held, boolean drill) {
         this.archived = archived;
         this.admin = admin;
+        this.drill = drill;
         cluster = archived.directory().cluster();
         int newest = archived.directory().topology().authorities().size() - 1;
         SigningKey key = EraFounder.newestAuthority(archived.directory(),
@@ -84,8 +86,9 @@ public final class ClusterRestorer {
                 .toList();
         List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
         // The profile's credential may be from after the cut, and a cluster that nobody can operate is not restored.
+        // A drill's files must hold no key that the real cluster takes.
         Credential known = archived.directory().authenticate(admin.key());
-        BearerKey fresh = known != null && known.lastingAdmin()
+        BearerKey fresh = !drill && known != null && known.lastingAdmin()
                 ? null
                 : new BearerKey(Passes.newKey(new SecureRandom()));
         if (fresh != null) {
