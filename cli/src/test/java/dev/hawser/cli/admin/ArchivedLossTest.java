@@ -37,7 +37,7 @@ class ArchivedLossTest {
             cluster.ok("node vouch --accept-loss 1 2");
             awaitRecovered(cluster);
             cluster.stop(1, 2, 3);
-            cluster.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
+            assertRestoresTheFirstEvent(cluster);
         }
     }
 
@@ -74,7 +74,7 @@ class ArchivedLossTest {
             cluster.ok("node vouch --accept-loss --put-back");
             awaitRecovered(cluster);
             cluster.stop(1, 2, 3);
-            cluster.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
+            assertRestoresTheFirstEvent(cluster);
         }
     }
 
@@ -129,5 +129,12 @@ class ArchivedLossTest {
     private static void awaitRecovered(OperatedCluster cluster) throws Exception {
         cluster.await("it serves without the store", () -> cluster.run("read acme s --raw").exit() == 0);
         assertEquals("1", cluster.ok("read acme s --raw").out());
+    }
+
+    private void assertRestoresTheFirstEvent(OperatedCluster lost) throws Exception {
+        lost.ok(restore(dir.resolve("vault"), dir.resolve("bundles"), 3));
+        try (var restored = Vaults.restored(dir.resolve("bundles"), 4, 5, 6)) {
+            awaitRecovered(restored);
+        }
     }
 }
