@@ -36,6 +36,10 @@ If none of them holds it, they and the lost member are a majority of empty disks
 That does not cover a node that was wrongly declared lost, and is then vouched for or made a founder of a recovery. It can then help to commit its own seat. So the manual
 counts a returning node among the bad disks until every member has caught up.
 
+**The record has a price,** which a model tester showed with three members. C is declared lost. A and B are lost too, C returns, and a recovery goes on from C and an emptied B. Then both stop, and A and B start
+on the disks that were given up. They elect in the old history, and C later yields to them. Without the record they would wait for C. A majority of the disks are then old, which P8 does not cover,
+and they are exactly as after a plain blackout. So only a statement that ends at each restart would prevent it. The manual states the limit.
+
 ## Two automatic rules that were not built
 
 Both stay in `RestartModel` as searches that must fail. The traces are the model's, for members A to C and one bad disk, with the steps that do not matter left out.
