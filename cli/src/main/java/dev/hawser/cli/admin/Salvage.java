@@ -161,6 +161,9 @@ final class Salvage {
             recover(some);
         }
         awaitServing();
+        if (made.isEmpty() && left.isEmpty() && status.allShards().stream().noneMatch(this::isDue)) {
+            terminal.note("No shard of " + Names.nodes(consent.lost) + " needs a recovery.");
+        }
         left.forEach((why, shards) -> terminal.note("Still down: " + Names.shards(shards) + ", since " + why + "."));
         if (!consent.dryRun && !(status.shard(Shards.DIRECTORY).serving()
                 && admin.record(new Change.Remark("accept the loss on " + Names.nodes(consent.lost))))) {

@@ -165,6 +165,17 @@ class LostMajorityTest {
         cluster.start(nodes);
     }
 
+    @Test
+    void aShardThatCanDoWithoutTheLostDiskIsLeftAlone() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            stopNode3(cluster);
+            cluster.emptyDisk(3);
+            cluster.start(3);
+            assertTrue(cluster.ok("node vouch --accept-loss 3").err().contains("No shard of node 3 needs a recovery"));
+            assertServes(cluster);
+        }
+    }
+
     private static void stopNode3(OperatedCluster cluster) throws Exception {
         append(cluster);
         long version = cluster.running(1).engine().directory().version();

@@ -225,7 +225,8 @@ public final class DirectorySync {
     private static String forkAlarm(int peer) {
         return "this node and node " + peer
                 + " have different histories of the directory. Unless that mends itself, run"
-                + " `hawser node vouch --accept-loss N` for the one that most nodes differ from";
+                + " `hawser node vouch --accept-loss N` for the one that most nodes differ from."
+                + " If the directory has no leader, stop that node, move its data folder away, and start it";
     }
 
     private void pull(int from) {

@@ -125,7 +125,7 @@ final class LogAudit {
     }
 
     /**
-     * The replica is led and does not count, leads a term that has yet to commit, or is asked by a leader where its log ends. If that
+     * The replica is led and does not count, is given votes, leads a term that has yet to commit, or is asked by a leader where its log ends. If that
      * goes on and it commits nothing, its log is doubted, once for each commit at which it stays.
      */
     void onWaiting() {

@@ -226,7 +226,7 @@ public final class ShardSet implements ShardsView {
         if (inDoubt) {
             shard.audit.compare(verified.from().node(), message);
         }
-        if (message instanceof Message.AnnounceTerm) {
+        if (message instanceof Message.AnnounceTerm || message instanceof Message.VoteResponse) {
             shard.audit.onWaiting();
         }
         Rejection rejection = deliver(shard, verified, message);

@@ -54,6 +54,19 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void aWholeCopyComesFirstAmongEqualsAndSoDoesAVoters() throws Exception {
+        LogCopy whole = copy(FIRST, 2, 6, 0);
+        LogCopy unfinished = new LogCopy(0, FIRST, FIRST, whole.last(), whole.commit(), whole.configuration(), 0, true);
+        assertEquals(1, source(whole, unfinished));
+        assertEquals(2, source(unfinished, whole));
+        LogCopy none = copy(FIRST, 0, 0, 0);
+        for (int outsider : List.of(0, 9)) {
+            assertEquals(3, RecoveryPlan
+                    .of(topology, 0, 0, Map.of(outsider, whole, 1, none, 2, none, 3, whole), List.of()).source());
+        }
+    }
+
+    @Test
     void theOperatorChoosesBetweenHistoriesOfWhichNeitherNamesTheOther() throws Exception {
         LogCopy one = copy(fork(1), 9, 90, 0);
         LogCopy other = copy(fork(2), 2, 6, 0);

@@ -10,6 +10,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
@@ -17,12 +18,14 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member is away while its shard goes on from a copy that is behind its own. */
 class ReturningMemberTest {
@@ -78,11 +81,12 @@ class ReturningMemberTest {
     /** {@code beforeItReturns} says how many events it has added. */
     private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
             ToIntFunction<Stage> beforeItReturns) {
-        Stage.play(Shape.plain(8, 5, 1), s -> {
+        bothWays((s, named) -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
             s.recover();
+            Runnable lose = loss(lost, named);
             s.d.kill();
             Stage.Dam acks = s
                     .dam((_, to, message) -> !knowsItsCommits && to == s.e.node && message instanceof Message.Ack);
@@ -94,9 +98,9 @@ class ReturningMemberTest {
             s.isolate(s.e);
             members.stream().filter(member -> restarts || !member.equals(s.e)).forEach(Machine::kill);
             acks.remove();
-            lost.forEach(Machine::wipe);
+            lose.run();
             s.allBut(s.e).forEach(Machine::start);
-            acceptLoss(s, lost);
+            goOn(s, lost, named);
             IntStream.range(0, laterAppends).forEach(_ -> s.commit(s.a, s.b, s.c, s.d));
 
             int more = beforeItReturns.applyAsInt(s);
@@ -113,18 +117,19 @@ class ReturningMemberTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
     void soAreTwoThatReturnAsAThirdRestarts(int secondsApart, int lostTerms) {
-        Stage.play(Shape.plain(8, 5, 1), s -> {
+        bothWays((s, named) -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
             s.recover();
+            Runnable lose = loss(lost, named);
             IntStream.range(0, 10).forEach(_ -> s.commit());
             loseTerms(s, s.nodes.subList(0, 5), lostTerms);
             s.run(2 * SECOND);
 
             s.endChecks();
             List.of(s.d, s.e).forEach(node -> node.boot().pause(true));
-            lost.forEach(Machine::wipe);
-            acceptLoss(s, lost);
+            lose.run();
+            goOn(s, lost, named);
             // So the entries that were given up are of an earlier term than those in their places.
             Machine leader = s.leader(lost);
             Machine heir = leader.equals(s.b) ? s.c : s.b;
@@ -140,7 +145,7 @@ class ReturningMemberTest {
             s.run(secondsApart * SECOND);
             s.e.boot().pause(false);
             List.of(s.d, s.e).forEach(node -> assertCatchesUp(s, node, s.a));
-            assertEquals(4, s.commit().version());
+            assertEquals(named ? 4 : 5, s.commit().version());
             s.endsDown();
         });
     }
@@ -181,15 +186,46 @@ class ReturningMemberTest {
             IntStream.range(0, 3).forEach(_ -> s.commit(lost.toArray(Machine[]::new)));
             s.run(2 * SECOND);
             LogPosition acknowledged = s.last(s.b);
+            RecoveryRecord history = s.replica(s.b).history();
 
             s.a.wipe();
             (soundRestart ? lost : List.of(s.a)).forEach(Machine::kill);
             members.forEach(Machine::start);
-            s.never(60 * SECOND, "what was acknowledged is given up", () -> !s.replica(s.b).log().holds(acknowledged)
-                    && Archiving.trimmed(s.b) < acknowledged.index());
+            s.never(60 * SECOND, "what was acknowledged is given up",
+                    () -> !s.replica(s.b).log().history().equals(history)
+                            || (!s.replica(s.b).log().holds(acknowledged)
+                                    && Archiving.trimmed(s.b) < acknowledged.index()));
             assertEquals(4, s.commit().version());
             away.forEach(node -> assertCatchesUp(s, node, s.b));
             assertEquals(4, s.read(away.getFirst(), null).head());
+            s.endsDown();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItDecideAForkThatHasNoName(boolean soundRestart) {
+        Stage.play(Shape.plain(8, 3, 1), s -> {
+            List<Machine> members = List.of(s.a, s.b, s.c);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.nodes.get(5), s.nodes.get(6), s.nodes.get(7)));
+            s.recover();
+            Runnable lose = loss(List.of(s.a, s.b), false);
+            loseTerms(s, members, 3);
+            IntStream.range(0, 30).forEach(_ -> s.commit());
+            s.run(2 * SECOND);
+            s.endChecks();
+            members.forEach(Machine::kill);
+            lose.run();
+            goOn(s, List.of(s.a, s.b), false);
+            IntStream.range(0, 3).forEach(_ -> s.commit(s.a, s.b));
+            s.run(2 * SECOND);
+            LogPosition acknowledged = s.last(s.b);
+
+            s.a.wipe();
+            Stream.of(s.b).filter(_ -> soundRestart).forEach(Machine::kill);
+            members.forEach(Machine::start);
+            s.never(60 * SECOND, "what was acknowledged is given up, or the other history goes on",
+                    () -> !s.replica(s.b).log().holds(acknowledged) || s.replica(s.c).takesProposals());
             s.endsDown();
         });
     }
@@ -265,6 +301,27 @@ class ReturningMemberTest {
             s.never(15 * SECOND, "it stops counting",
                     () -> s.replica(sound).incarnation().recoveryStatus() != RecoveryStatus.RECOVERED);
         });
+    }
+
+    /** A history that forks with no record, as an earlier release's recovery left it, has only the audit to mend it. */
+    private static void bothWays(BiConsumer<Stage, Boolean> script) {
+        List.of(true, false).forEach(named -> Stage.play(Shape.plain(8, 5, 1), s -> script.accept(s, named)));
+    }
+
+    /** The result empties the disks, or for an unnamed fork puts back what they hold now. */
+    private static Runnable loss(List<Machine> lost, boolean named) {
+        List<Runnable> each = lost.stream().<Runnable>map(node -> named ? node::wipe : node.copyWithBundle()).toList();
+        return () -> each.forEach(Runnable::run);
+    }
+
+    private static void goOn(Stage s, List<Machine> lost, boolean named) {
+        if (named) {
+            acceptLoss(s, lost);
+        } else {
+            lost.forEach(Machine::start);
+            s.run(5 * SECOND);
+            lost.forEach(node -> s.operator.vouch(node.boot()));
+        }
     }
 
     private static void acceptLoss(Stage s, List<Machine> emptied) {
