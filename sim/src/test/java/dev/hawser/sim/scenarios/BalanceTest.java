@@ -11,6 +11,7 @@ import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,6 +83,20 @@ class BalanceTest {
             assertEquals(0, load.led(s.a));
             // Its acks are needed, and wait behind the padding until a trial has failed.
             assertAtMost(700, load.run(3));
+        });
+    }
+
+    /** Its vote is needed, so it cannot resign until its backlog has reached the others. */
+    @Test
+    void withTwoOtherMembersDownItsCallersWaitForItsWholeBacklog() {
+        play((s, load) -> {
+            s.d.kill();
+            s.e.kill();
+            load.run(2);
+            s.a.choke(2 * TRICKLE);
+            long slowest = load.run(3);
+            s.a.choke(0);
+            KnownBug.shows("is over 2000", () -> assertAtMost(2000, slowest));
         });
     }
 
