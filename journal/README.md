@@ -113,3 +113,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Consumers' keys, and keys that expire](keys-that-expire.md)
 - [The Java client as one jar](client-jar.md), [a TypeScript client](typescript-client.md), and [connectors for Kafka Connect](kafka.md)
 - [Windows follow the commit time](windows-follow-commit-time.md), and [filling long links](long-links.md)
+- [One score for leaders](leader-score.md)
