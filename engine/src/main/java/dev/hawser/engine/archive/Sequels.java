@@ -92,20 +92,23 @@ final class Sequels {
                 .limit(MOST_READ).forEach(item -> unlessDamaged(() -> {
                     ArchiveCertificate certificate = WireReader.whole(catalog.read(item), ArchiveCertificate::read);
                     ArchiveStatement statement = certificate.statement();
-                    if (reached.contains(statement.previous()) && isSigned(certificate)
-                            && reached.add(statement.base())) {
+                    if (reached.contains(statement.previous()) && reached.add(statement.base())
+                            && isSigned(certificate)) {
                         found.add(new Sequel(objects.base(statement.base()).history().id(), statement.end()));
                     }
                 }));
         return found;
     }
 
-    /** A directory that was put back may not know the members of a later move, but it knows the authority that enrolled them. */
+    /**
+     * One key in force shows that no thief made it. A directory that was put back may not know the members of a later move, but it
+     * knows the authority that enrolled them.
+     */
     private boolean isSigned(ArchiveCertificate certificate) {
         Rejection rejection = proofs.check(certificate);
         Hash digest = certificate.statement().digest(directory.cluster());
-        return (rejection == null || rejection == Rejection.UNORDERED_ROSTER) && !certificate.seals().isEmpty()
-                && certificate.seals().stream().allMatch(seal -> proofs.verifies(seal, digest)
+        return (rejection == null || rejection == Rejection.UNORDERED_ROSTER)
+                && certificate.seals().stream().anyMatch(seal -> proofs.verifies(seal, digest)
                         && !(directory.topology().hasNode(seal.node()) && proofs.isRetired(seal)));
     }
 

@@ -18,7 +18,7 @@ public final class ReplicaDiagnosis {
     }
 
     /** Empty if the replica is recovered and led. */
-    public static String of(Replica replica, FailureDetector failureDetector) {
+    public static String of(Replica replica, boolean outdated, FailureDetector failureDetector) {
         RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
         String name = name(replica.shard());
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
@@ -36,7 +36,7 @@ public final class ReplicaDiagnosis {
         if (!replica.isSuperseded() && !replica.reachesMajority()) {
             return name + " has no majority here: cannot reach " + missing;
         }
-        if (!missing.isEmpty() && recoveryStatus != RecoveryStatus.RECOVERED) {
+        if (!missing.isEmpty() && !outdated && recoveryStatus != RecoveryStatus.RECOVERED) {
             return name + " waits for " + missing + ", because members that restarted cannot tell whether their "
                     + "disks are current. Start it; or, if no disk was restored from a copy, run `hawser node vouch N`"
                     + " for each running member. `hawser status` says if `hawser node lost` would do";
@@ -45,7 +45,7 @@ public final class ReplicaDiagnosis {
             return name + " has no leader, and this node has lost its copy. If a majority has, the shard stays down "
                     + "until you accept the loss with `hawser node vouch N --accept-loss`";
         }
-        if (Eligibility.isOutdated(replica)) {
+        if (outdated) {
             return name + " has no leader, and cannot go on from this node's copy; `hawser status` says what it needs";
         }
         return name + " is electing a leader" + (missing.isEmpty() ? "" : " without " + missing);

@@ -3,7 +3,9 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.protocol.Shards;
 import dev.hawser.restore.ForkException;
@@ -48,6 +50,25 @@ class PutBackTest {
             s.world.archive.set(FaultyStore.Fault.DOWN, storeIsUp ? 0 : 1);
             putBack.run();
             assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void soDoesOneWhoseKeysHaveBeenRotatedSince() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            List<Runnable> putBacks = Archiving.members(s).stream().map(Machine::copyWithBundle).toList();
+            Archiving.archive(s, archivist, 20);
+            s.rotate(s.a, s.b, s.c);
+            archivist.flushAll();
+            s.endChecks();
+            putBacks.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            assertWaits(s, 0);
+            assertTrue(Stage.assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message()
+                    .contains("cannot go on from this node's copy"));
             s.endsDown();
         });
     }
