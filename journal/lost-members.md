@@ -38,7 +38,7 @@ counts a returning node among the bad disks until every member has caught up.
 
 **The record has a price,** which a model tester showed with three members. C is declared lost. A and B are lost too, C returns, and a recovery goes on from C and an emptied B. Then both stop, and A and B start
 on the disks that were given up. They elect in the old history, and C later yields to them. Without the record they would wait for C. A majority of the disks are then old, which P8 does not cover,
-and they are exactly as after a plain blackout. So only a statement that ends at each restart would prevent it. The manual states the limit.
+and they are exactly as after a plain blackout. So only a statement that ends at each restart would prevent it. It is an open bug, which `LostMembersTest.disksThatARecoveryGaveUpWaitForAFounderThatTheyRecordAsLost` shows.
 
 ## Two automatic rules that were not built
 

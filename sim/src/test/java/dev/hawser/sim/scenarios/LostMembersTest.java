@@ -18,6 +18,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -320,6 +321,30 @@ class LostMembersTest {
             assertEquals(List.of(), s.replica(s.a).hardState().proof().lost());
             s.network.heal();
             s.acceptLoss(Shards.DIRECTORY);
+        });
+    }
+
+    /** The disks of A and B were given up. They record that C is lost, and only the new history shows its return. */
+    @Test
+    void disksThatARecoveryGaveUpWaitForAFounderThatTheyRecordAsLost() {
+        Stage.play(Archiving.THREE_OF_SIX, s -> {
+            s.c.cutPower();
+            declare(s, s.c);
+            untilVacated(s, s.c);
+            Runnable putBack = s.b.copyWithBundle();
+            s.endChecks();
+            s.endsDown();
+            s.a.cutPower();
+            s.b.wipe();
+            restart(s.b, s.c);
+            s.run(3 * SECOND);
+            s.acceptLoss(0);
+            s.commit(s.b, s.c);
+            s.c.cutPower();
+            putBack.run();
+            restart(s.a, s.b);
+            KnownBug.shows("the shard has a leader",
+                    () -> s.never(15 * SECOND, "the shard has a leader", () -> s.anyLeads(s.a, s.b)));
         });
     }
 
