@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.Answers;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
@@ -17,12 +18,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The command's side of {@link RecoveryOperations}. */
 record RecoveryCalls(Admin admin) {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static final long MOST_BACKOFF_MILLIS = 1000;
 
     void acceptLoss(Collection<Integer> nodes) {
         var _ = fromAll(nodes, RecoveryOperations.ACCEPT_LOSS, _ -> new WireWriter(), _ -> true);
@@ -44,9 +48,23 @@ record RecoveryCalls(Admin admin) {
         return copies(nodes, RecoveryOperations.COPIES, new WireWriter().list(shards, Shards::write));
     }
 
-    /** The same, of replicas that then stay as they are until {@link #found}. */
-    Map<Integer, Map<Integer, LogCopy>> halt(long command, Collection<Integer> nodes, List<Integer> shards) {
-        return copies(nodes, RecoveryOperations.HALT, new WireWriter().i64(command).list(shards, Shards::write));
+    /** The same, of replicas that then stay as they are until {@link #found}. Two commands take turns. */
+    Map<Integer, Map<Integer, LogCopy>> halt(long command, Collection<Integer> nodes, List<Integer> shards)
+            throws InterruptedException {
+        Deadline deadline = new Deadline(PATIENCE);
+        while (true) {
+            try {
+                return copies(nodes, RecoveryOperations.HALT,
+                        new WireWriter().i64(command).list(shards, Shards::write));
+            } catch (CliException failure) {
+                if (!String.valueOf(failure.getMessage()).contains(RecoveryOperations.BUSY) || !deadline.pause()) {
+                    throw failure;
+                }
+                // Each may have halted some of the nodes.
+                found(command, nodes, List.of());
+                Thread.sleep(ThreadLocalRandom.current().nextLong(MOST_BACKOFF_MILLIS));
+            }
+        }
     }
 
     private Map<Integer, Map<Integer, LogCopy>> copies(Collection<Integer> nodes, String operation, WireWriter body) {

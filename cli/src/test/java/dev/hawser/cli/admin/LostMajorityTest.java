@@ -176,6 +176,29 @@ class LostMajorityTest {
         }
     }
 
+    /** One that was overtaken would leave a record in the archive that no history names. */
+    @Test
+    void twoCommandsTakeTurns() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            append(cluster);
+            admin.survey();
+            RecoveryCalls first = new RecoveryCalls(admin);
+            first.halt(1, List.of(1, 2, 3), List.of(0));
+            AtomicInteger refusals = new AtomicInteger();
+            cluster.replace(1, RecoveryOperations.HALT, honest -> (credential, call) -> {
+                Reply reply = honest.call(credential, call);
+                refusals.addAndGet(reply instanceof Reply.Failure ? 1 : 0);
+                return reply;
+            });
+            var second = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss --put-back"));
+            cluster.await("the second waits", () -> refusals.get() > 0 || second.isDone());
+            assertTrue(refusals.get() > 0);
+            first.found(1, List.of(1, 2, 3), List.of());
+            assertTrue(second.get().err().contains("Recovered shard 0"));
+            assertServes(cluster);
+        }
+    }
+
     private static void stopNode3(OperatedCluster cluster) throws Exception {
         append(cluster);
         long version = cluster.running(1).engine().directory().version();

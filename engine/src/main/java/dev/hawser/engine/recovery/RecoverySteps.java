@@ -23,6 +23,9 @@ public final class RecoverySteps {
     /** If the command dies, a replica then goes on as after a restart. */
     private static final long HALT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** For so long a command is taken to be alive. One that is overtaken may still archive its record, which no other then names. */
+    private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private record Halt(long command, HostedShard shard, long since) {}
 
     private final ShardSet shards;
@@ -68,7 +71,13 @@ public final class RecoverySteps {
                 .map(shard -> LogCopy.of(shard.replica)).toList();
     }
 
-    /** The same, once they count in nothing and their logs cannot change. Any earlier command's halt is over. */
+    /** Whether another command has lately halted any of these, and should be left to finish. */
+    public boolean isBusy(long command, Set<Integer> ids) {
+        return ids.stream().map(halts::get)
+                .anyMatch(halt -> halt != null && halt.command != command && loop.now() - halt.since < TURN_NANOS);
+    }
+
+    /** As {@link #copies}, once they count in nothing and their logs cannot change. Any earlier command's halt is over. */
     public List<LogCopy> halt(long command, Set<Integer> ids) {
         HostedShard directory = shards.get(Shards.DIRECTORY);
         if (directory != null && ids.contains(Shards.DIRECTORY)) {

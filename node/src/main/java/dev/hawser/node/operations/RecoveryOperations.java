@@ -1,5 +1,6 @@
 package dev.hawser.node.operations;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.recovery.LogCopy;
@@ -22,6 +23,8 @@ public final class RecoveryOperations {
     public static final String ACCEPT_LOSS = "recovery-accept-loss";
     public static final String HALT = "recovery-halt";
     public static final String FOUND = "recovery-found";
+
+    public static final String BUSY = "another command is recovering those shards";
 
     private final Engine engine;
 
@@ -56,7 +59,9 @@ public final class RecoveryOperations {
     private Reply halt(WireReader in) throws InterruptedException, ExecutionException {
         long command = in.i64();
         Set<Integer> shards = shards(in);
-        return step((recoveries, out) -> out.list(recoveries.halt(command, shards), LogCopy::write));
+        return engine.<Reply>recover(steps -> steps.isBusy(command, shards)
+                ? Reply.Failure.of(ErrorCode.BAD_REQUEST, BUSY)
+                : new Reply.Result(new WireWriter().list(steps.halt(command, shards), LogCopy::write).toBytes())).get();
     }
 
     private Reply found(WireReader in) throws InterruptedException, ExecutionException {
