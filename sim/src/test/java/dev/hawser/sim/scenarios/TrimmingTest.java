@@ -176,9 +176,13 @@ class TrimmingTest {
         });
     }
 
-    /** C takes the base before it hears of the retirement, so it keeps its index, and the forged names in it. */
-    @Test
-    void streamsOfAForgedLogAreNotListedOnceABaseHasReplacedIt() {
+    /**
+     * C takes the base before it hears of the retirement. If the archive shows that its log is another, it starts afresh.
+     * With only a majority's word it keeps its index, and the forged names in it.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void streamsOfAForgedLogAreNotListedOnceABaseHasReplacedIt(boolean storeIsDown) {
         play(s -> {
             trimAll(s, 5);
             s.settle();
@@ -192,13 +196,17 @@ class TrimmingTest {
             s.within(60 * SECOND, "A and B trim", () -> trimmed(s.a) > forged && trimmed(s.b) > forged);
             Stage.Dam news = s.dam((_, _, message) -> message instanceof Message.Deltas
                     || (message instanceof Message.ForShard ofShard && ofShard.shard() == Shards.DIRECTORY));
+            if (storeIsDown) {
+                s.world.archive.set(Fault.DOWN, 1);
+            }
             s.network.heal();
             s.within(60 * SECOND, "C takes a base", () -> trimmed(s.c) > forged);
+            s.world.archive.heal();
             news.remove();
             s.settle();
 
             Id128 tenant = s.world.history.directory().tenant(Stage.TENANT).id();
-            assertTrue(s.c.boot().store().streams(0, tenant, new byte[0], 10).contains("forged-1"));
+            assertEquals(storeIsDown, s.c.boot().store().streams(0, tenant, new byte[0], 10).contains("forged-1"));
             Request.Streams list = new Request.Streams(s.newAppend().key(), Stage.TENANT, 0, "", "", 2);
             Reply.Streams page = (Reply.Streams) s.ask(s.c, list);
             assertEquals(List.of(Stage.STREAM), page.streams().stream().map(StreamHead::name).toList());
