@@ -14,8 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, or either end
- * has a new key, it carries on until the next is open, and is closed once its requests are answered. Only the connection's own thread uses it.
+ * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, its path has
+ * {@link dev.hawser.transport.LossWatch become long and lossy}, or either end has a new key, it carries on until the next is
+ * open, and is closed once its requests are answered. Only the connection's own thread uses it.
  */
 final class RenewingConnection implements Io.Connection {
     private static final int REDIAL_SECONDS = 1;
@@ -60,8 +61,8 @@ final class RenewingConnection implements Io.Connection {
         }
 
         /** A node hangs up on a server that passes requests on as soon as the key that it showed is retired. */
-        boolean isWorn() {
-            return open.isWorn() || !shown.equals(tls.get());
+        boolean needsReplacing() {
+            return open.needsReplacing() || !shown.equals(tls.get());
         }
 
         void closeIfDrained() {
@@ -113,7 +114,7 @@ final class RenewingConnection implements Io.Connection {
         current.unanswered++;
         current.gaveOrders |= request instanceof Request.Call call && !call.isQuery();
         current.open.send(id, request, shown);
-        if (!renewing && current.isWorn()) {
+        if (!renewing && current.needsReplacing()) {
             renew();
         }
     }
@@ -140,7 +141,7 @@ final class RenewingConnection implements Io.Connection {
     /** A node that asks for a renewal and shows the same key has the client wait, as if the dial had failed. */
     private boolean improves(Identity shown) {
         return shown.node() == node().node()
-                && (shown.rank() > node().rank() || (shown.equals(node()) && current.isWorn()));
+                && (shown.rank() > node().rank() || (shown.equals(node()) && current.needsReplacing()));
     }
 
     private void replaceWith(Socket next) {

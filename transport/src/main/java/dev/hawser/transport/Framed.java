@@ -149,9 +149,9 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         return channel.isActive();
     }
 
-    /** See {@link KeyWear}. */
-    public final boolean isWorn() {
-        return KeyWear.isWorn(channel);
+    /** Whether a new connection should take over: see {@link KeyWear} and {@link LossWatch#needsNewConnection}. */
+    public final boolean needsReplacing() {
+        return KeyWear.isWorn(channel) || LossWatch.needsNewConnection(channel);
     }
 
     public final EventLoop loop() {

@@ -3,15 +3,18 @@ package dev.hawser.transport;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.wire.WireWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +24,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LossWatchTest {
     private static final int BYTES = 200_000;
     private static final int WRITES = 9;
+
+    /** What a client's connection and a peer link have in common. */
+    private static final class AnyConnection extends Framed<String> {
+        AnyConnection(Channel channel) {
+            super(channel);
+        }
+
+        @Override
+        protected void received(ByteBuffer frame) {}
+
+        @Override
+        protected void encode(String item, WireWriter out) {}
+
+        @Override
+        protected boolean sharesFrames() {
+            return false;
+        }
+
+        @Override
+        protected void closed(@Nullable Throwable cause) {}
+    }
 
     @ParameterizedTest
     @CsvSource({"75000, 70000, 1, 40, reno, changed", "500, 400, 9, 40, reno, kept", "75000, 70000, 0, 40, reno, kept",
@@ -48,7 +72,7 @@ class LossWatchTest {
             try (Socket accepted = server.accept()) {
                 assertEquals(WRITES * BYTES, accepted.getInputStream().readNBytes(WRITES * BYTES).length);
                 assertEquals(fate.equals("changed") ? wanted : usual, algorithm(channel));
-                assertEquals(fate.equals("replaced"), LossWatch.needsNewConnection(channel));
+                assertEquals(fate.equals("replaced"), new AnyConnection(channel).needsReplacing());
             }
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();

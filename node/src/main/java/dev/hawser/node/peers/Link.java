@@ -3,7 +3,6 @@ package dev.hawser.node.peers;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.transport.Framed;
-import dev.hawser.transport.LossWatch;
 import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
@@ -117,10 +116,6 @@ final class Link extends Framed<Consumer<WireWriter>> {
         }
         queued.incrementAndGet();
         enqueue(frame);
-    }
-
-    boolean needsReplacing() {
-        return isWorn() || LossWatch.needsNewConnection(channel);
     }
 
     boolean hasRoom() {
