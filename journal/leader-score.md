@@ -55,8 +55,8 @@ its shards, rightly. Then each of the others had a bad second, gave up all of it
 Now a node sheds in steps, small ones unless its peers are prompt, and stops when its queue drains. The first steps move nothing, since a hiccup
 fills many samples where all delays are long. Two runs then had no failure, in 8 and 12 hand-overs.
 
-**Three later runs of that fault had 1 to 7% of the appends refused as overloaded.** The far node kept its shards, and was called slow in at most one. We did not trace why. Its
-callers' own connection is as lossy, and a node cannot time the wait there. Counting its queue in its own delay changed nothing, and was dropped.
+**Three later runs of that fault had 1 to 7% of the appends refused as overloaded.** The far node kept its shards, and was called slow in at most one. The queue was in
+[the client's own connection](long-links.md#a-clients-connection-that-was-once-short), which is now replaced. A node cannot time the wait there. Counting its queue in its own delay changed nothing, and was dropped.
 
 The same happened with links of 100 Mbit/s and twice their capacity offered. The two nodes that shared the callers' uplink had the longest commits.
 

@@ -16,8 +16,26 @@ takes each loss for congestion carries 0.8 MB/s there. Each leader needs 1.3 MB/
 | Only losses that come with no queue count; three are needed | 179 ms. But 1,431 were refused as the loss began, and 12,183 failed on a lossy path that had once been short. |
 | **One such loss is enough, and a peer link that was once short is first replaced** (`LossWatch`) | Chosen. None of 60,140 refused, with a p99 of 240 ms against 225 without loss. None on the path that had been short. 165 ms beside the flood. |
 
-It needs the kernel's `tcp_bbr` module. A client's connection that was once short is not replaced, since its appends could then overtake each other. It
-changes once the kernel has forgotten the short trip, within five minutes. Where BBR is the system's default, a path that grows longer should starve for ten seconds as in the third row; we have not measured that.
+It needs the kernel's `tcp_bbr` module. Where BBR is the system's default, a path that grows longer should starve for ten seconds as in the third row; we have not measured that.
+
+### A client's connection that was once short
+
+At first only peer links were replaced, for fear that a client's appends would overtake each other. But appends that are in flight together have no promised order, and
+a renewal of keys already reorders them. The cost showed when short paths became 30 and 70 ms long and lost 1% of packets, under 500 appends of 2 KB a second.
+
+We sampled `ss -ti`, and printed each review of `AppendBacklog`. The far node's peer links had moved to BBR, and it rightly kept its seven shards. The client's connection to it stayed on
+CUBIC, with a window of 8 to 20 packets. That carried about 220 KB/s, where about 250 were needed. The backlog grew for two seconds, and the client's own shedding made all 146 refusals.
+With so small a gap, chance probably decided whether a run failed.
+
+Clients and peers now ask the same question, `Framed.needsReplacing`. The client's connection was on BBR within seven seconds of the change.
+
+| | Refused, of 15,000 | The appends' p99, ms |
+|---|---|---|
+| Before | 146 | 1,802 |
+| After, in two runs | 0; 0 | 606; 401 |
+
+Only the end that dials replaces a connection, and it sees only its own losses. So a client that mostly reads, or uses HTTPS, still gets its replies by CUBIC until
+the node's kernel has forgotten the short trip, within five minutes. We have not measured that.
 
 ## Copies
 
