@@ -31,8 +31,9 @@ Clients and peers now ask the same question, `Framed.needsReplacing`. The client
 
 | | Refused, of 15,000 | The appends' p99, ms |
 |---|---|---|
-| Before | 146 | 1,802 |
-| After, in two runs | 0; 0 | 606; 401 |
+| Before, in two runs | 146; 396 | 1,802; none, since over 1% failed |
+| Before, with the far node dead | 0 | 254 |
+| After, in four runs | 0 in each | 606; 401; 606; 461 |
 
 Only the end that dials replaces a connection, and it sees only its own losses. So a client that mostly reads, or uses HTTPS, still gets its replies by CUBIC until
 the node's kernel has forgotten the short trip, within five minutes. We have not measured that.
