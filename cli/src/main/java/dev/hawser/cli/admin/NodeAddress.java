@@ -9,6 +9,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.ClientOptions.Detour;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
@@ -72,6 +73,11 @@ public final class NodeAddress extends HawserCommand {
                     ? status.silent().get(node)
                     : Admin.await(admin.calls().versions(Set.of(node))).failed().get(node);
             arrived = silence == null;
+            if (!arrived) {
+                // Throws if the address is taken, before anyone is told to start the node there.
+                new TopologyEdit(status.topology(), status.directory().version(), true)
+                        .readdress(changed(status.topology(), moves));
+            }
             Consumer<ClusterStatus> check = arrived
                     ? _ -> {}
                     : look -> AdminCommand.requireSpare(Sparing.ofStop(look, Set.of(node)),
@@ -133,14 +139,16 @@ public final class NodeAddress extends HawserCommand {
             throws IOException, InterruptedException {
         admin.awaitSpread(Judgement.order(admin, status -> {
             check.accept(status);
-            Topology topology = status.topology();
-            List<NodeSpec> changed = moves.stream()
-                    .map(move -> move.spec(AdminCommand.member(topology, move.node()).spec().zone()))
-                    .filter(spec -> !spec.equals(topology.node(spec.id()).spec())).toList();
+            List<NodeSpec> changed = changed(status.topology(), moves);
             return changed.isEmpty() ? List.of() : List.of(new Change.SetAddresses(changed));
         }).index());
         ProfileFile.moveSeeds(profilePath(), moves.stream().map(PendingMove::detour).toList(), terminal());
         PendingMove.save(profilePath(), List.of());
+    }
+
+    private static List<NodeSpec> changed(Topology topology, List<PendingMove> moves) {
+        return moves.stream().map(move -> move.spec(AdminCommand.member(topology, move.node()).spec().zone()))
+                .filter(spec -> !spec.equals(topology.node(spec.id()).spec())).toList();
     }
 
     /** Only a new key brings a new certificate. Returns the nodes that have not taken one up. */

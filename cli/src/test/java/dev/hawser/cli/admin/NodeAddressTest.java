@@ -44,6 +44,8 @@ class NodeAddressTest {
                 // The order may also come first, but not while the shards depend on the node.
                 assertCertified(cluster.ok("node address 2 --host 127.0.0.12 --json").json());
                 cluster.refused("node address 3 --host 127.0.0.13", "start it there first");
+                cluster.refused("node address 3 --host 127.0.0.11 --port " + firstPort(cluster, 1),
+                        "node 1 already has that address");
                 cluster.stop(2);
                 listenAt(cluster, 2, "127.0.0.12");
                 cluster.start(2);
