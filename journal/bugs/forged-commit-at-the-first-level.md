@@ -6,7 +6,7 @@
   [Giving up its seat](k3-misled-nodes.md) ends that by standing aside, which this cluster could not do: it had never been upgraded.
 - **Fix.** A leader whose followers are stuck gathers proofs of earlier commits, and asks every member to sign. A replica in doubt puts such a position to the majority too, if it differs from a committed entry of its own (`LogAudit`).
 - **Not chosen.** Searching the others' logs for the fork, which takes state and many rounds.
-- **Test.** `MisledReplicaTest.atTheFirstLevelAnEarlierCommitIsTheProof`, with the planted `audit-only-the-ends`.
+- **Test.** `MisledReplicaTest.anEarlierCommitIsTheProof`, with the planted `audit-only-the-ends`.
 - **Cost.** None without a forgery.
 
 ## Open: no majority knows of a commit since the fork

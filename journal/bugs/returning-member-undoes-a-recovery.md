@@ -13,5 +13,5 @@
 - **Not chosen.** A leap by the directory's version: two recoveries can have the same. A check of each voter's commit by the candidate: it cannot be made behind a trim.
 - **Left open.** Neither history is on a majority of disks, so the shard waits for an operator, with an alarm. To let the later term decide would lose the events again wherever no leap was made.
   Below level 3 a lost history that has been trimmed still wins. `ReturningMemberTest` has both expected failures.
-- **Test.** `ReturningMemberTest.aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery`; planted as `recovery-reuses-terms`, `emptied-disk-outvotes-a-copy` and `no-rival-behind-a-trim`.
+- **Test.** `ReturningMemberTest.aMinorityThatReturnsBesideAnEmptiedDiskUndoesNoRecovery`; planted as `recovery-reuses-terms` and `emptied-disk-outvotes-a-copy`. `FoundDiskTest.aLaterTermBehindItsTrimIsProofEnough` catches `no-rival-behind-a-trim`.
 - **Cost.** One more round of pre-votes after a vouch, and terms that take three more bytes. A shard that needs an emptied member among the holders now also waits for its members that are behind.

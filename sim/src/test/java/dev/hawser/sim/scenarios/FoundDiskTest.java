@@ -44,6 +44,30 @@ class FoundDiskTest {
         });
     }
 
+    /** It has no entry to compare with theirs, on its disk or from the store. */
+    @Test
+    void aLaterTermBehindItsTrimIsProofEnough() {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 5, 1), s -> {
+            List<Machine> members = s.nodes.subList(0, 5);
+            Runnable find = fork(s, members).getFirst();
+            IntStream.range(0, 10).forEach(_ -> {
+                Machine leader = s.leader(members);
+                leader.boot().pause(true);
+                s.leader(s.allBut(leader));
+                leader.boot().pause(false);
+                s.run(SECOND);
+            });
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            find.run();
+            s.a.start();
+            s.assume(s.last(s.b).term() > s.last(s.a).term() && s.last(s.b).index() < Archiving.trimmed(s.a));
+            s.within(60 * SECOND, "the found disk is copied afresh",
+                    () -> s.replica(s.a) != null && s.last(s.a).equals(s.last(s.b)));
+            assertEquals(5, s.read(s.a, s.commit().token()).head());
+            s.endsDown();
+        });
+    }
+
     @Test
     void anEmptiedDiskThatTakesItsBaseMakesNoMajorityForIt() {
         Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(8, 3, 1), s -> {

@@ -246,6 +246,37 @@ class MisledReplicaTest {
         });
     }
 
+    /** Two have restarted and a third is then cut off, so the ends of the logs cannot commit even if E stands aside. */
+    @Test
+    void anEarlierCommitIsTheProof() {
+        Stage.play(s -> {
+            String token = misleadAfterTwoRotations(s, 20);
+            s.run(SECOND);
+            List.of(s.b, s.c).forEach(Machine::kill);
+            List.of(s.b, s.c).forEach(Machine::start);
+            s.run(5 * SECOND);
+            Replica misled = s.replica(s.e);
+            long stalledAt = s.committed(s.a);
+            // The restarted members sign nothing past the commit that they remember.
+            long remembered = Math.min(s.committed(s.b), s.committed(s.c));
+            Stage.Dam request = s.dam((from, to, message) -> to == s.e.node && from.node() == misled.leader()
+                    && message instanceof Message.CosignRequest asked && asked.shard() == 0
+                    && asked.body().position().index() == remembered);
+            // E puts one of the leader's positions to the majority at a time.
+            s.dam((_, to, message) -> to == s.e.node && message instanceof Message.CosignRequest asked
+                    && asked.shard() == 0 && asked.body().position().index() != remembered
+                    && misled.equals(s.replica(s.e)));
+            s.network.heal();
+            s.until("the leader asks E to sign that commit, or the shard goes on",
+                    () -> !request.held.isEmpty() || s.committed(s.a) > stalledAt);
+            s.assume(s.committed(s.a) == stalledAt && misled.equals(s.replica(s.e)));
+            s.isolate(s.anyLeads(s.d) ? s.a : s.d);
+            request.release();
+            s.until("E drops its log", () -> !misled.equals(s.replica(s.e)));
+            assertMendsItself(s, token);
+        });
+    }
+
     /** Nothing has committed since the fork, so the others can sign no rival. */
     @Test
     void aShardWithNoProofAgainstItsMisledMemberGoesOnAtTheFirstLevel() {

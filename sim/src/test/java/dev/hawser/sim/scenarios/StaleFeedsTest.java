@@ -57,6 +57,21 @@ class StaleFeedsTest {
     }
 
     @Test
+    void aCursorAheadOfTheReplicaIsNotTakenForAnotherHistory() {
+        Stage.play(s -> {
+            Stage.Dam entries = s.dam((_, to, message) -> to == s.b.node
+                    && (message instanceof Message.Entries || message instanceof Message.Append));
+            s.commit();
+            long cursor = s.committed(s.a);
+            assertRefused(s.ask(s.b, poll(s, cursor, 100)), ErrorCode.BEHIND);
+
+            entries.remove();
+            s.read(s.b, s.commit().token());
+            assertEquals(1, assertInstanceOf(Reply.FeedPage.class, s.ask(s.b, poll(s, cursor, 100))).events().size());
+        });
+    }
+
+    @Test
     void idleReadersShareTheirProofs() {
         Stage.play(s -> {
             s.commit();
