@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
@@ -9,6 +10,7 @@ import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,10 +22,29 @@ import java.util.TreeSet;
  */
 record Growth(Admin admin) {
     private static final String GROWN = "shards gain copies, so the nodes' earlier keys are ";
+    private static final Duration REPORT_PATIENCE = Duration.ofSeconds(10);
 
     private static boolean grows(Topology topology, Change.Place place) {
         return Shards.majority(place.voters().size()) > Shards
                 .majority(topology.placement(place.shard()).target().size());
+    }
+
+    /**
+     * The status to plan by. A node that has just been added to a restored cluster uses a key far above the directory's record
+     * of it, and can be given no next one until it has reported that key.
+     */
+    ClusterStatus look() throws InterruptedException {
+        Deadline deadline = new Deadline(REPORT_PATIENCE);
+        ClusterStatus status = admin.status();
+        while (hasUnrecordedKey(status) && deadline.pause()) {
+            status = admin.status();
+        }
+        return status;
+    }
+
+    private static boolean hasUnrecordedKey(ClusterStatus status) {
+        return status.reports().values().stream()
+                .anyMatch(report -> report.keyRank() > status.topology().node(report.node()).newestRank());
     }
 
     /** Refuses the plan if it grows a shard, and a node cannot be given a key. */
