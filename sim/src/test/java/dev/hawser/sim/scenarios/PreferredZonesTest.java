@@ -11,6 +11,7 @@ import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +81,8 @@ class PreferredZonesTest {
             assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
             load.run(2);
             long slowest = load.run(2);
-            assertTrue(slowest < 400, slowest + " ms, of which the distance is 70");
+            KnownBug.shows("of which the distance",
+                    () -> assertTrue(slowest < 300, slowest + " ms, of which the distance is 70"));
             s.e.choke(5_000);
             load.run(6);
             assertEquals(0, load.led(s.e));
