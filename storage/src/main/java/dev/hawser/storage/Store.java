@@ -5,9 +5,11 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.HardState;
 import java.util.BitSet;
 import java.util.List;
@@ -164,6 +166,17 @@ public interface Store extends StoreReads, AutoCloseable {
      * no entry.
      */
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit);
+
+    /** A tenant's part of the committed entries in a range, leaving out any that are trimmed. May wait for the disk. */
+    default Usage usage(int shard, Id128 tenant, long after, long through) {
+        Usage usage = Usage.NONE;
+        for (long index = after + 1; index <= through; index++) {
+            Slot slot = slot(shard, index);
+            EntryView entry = slot != null && slot.owner() == tenant.high() ? view(shard, index) : null;
+            usage = entry == null ? usage : usage.plus(Usage.of(entry, tenant));
+        }
+        return usage;
+    }
 
     /** False for a while after an upgrade, when {@link #streams} would leave some out. Any thread may ask. */
     boolean listsAllStreams();

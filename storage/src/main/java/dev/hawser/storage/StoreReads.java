@@ -2,6 +2,7 @@ package dev.hawser.storage;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Sought;
 import org.jspecify.annotations.Nullable;
 
 /** What a page of a stream or a feed needs of a {@link Store}. Safe from any thread. */
@@ -18,6 +19,14 @@ public interface StoreReads {
     /** As {@link Store#entry}, but not decoded. It is valid only until this thread next reads an entry. */
     @Nullable
     EntryView view(int shard, long index);
+
+    /**
+     * An index, not below {@code from}, before which no entry from there on has a sought event. It speaks for all that was
+     * committed before the call and is not trimmed, and may lie past the end of the log.
+     */
+    default long skipTo(int shard, Sought sought, long from) {
+        return from;
+    }
 
     /** Whether reading has taken so long that a page should end with what it has. */
     default boolean isSlow() {

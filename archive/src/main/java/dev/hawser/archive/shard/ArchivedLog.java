@@ -14,7 +14,9 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -146,6 +148,20 @@ public final class ArchivedLog {
             bytes = out.toBytes();
         }
         return new EntryView(cluster, bytes, bytes.length);
+    }
+
+    /** An index, not below {@code from}, before which no entry from there on has a sought event. It may lie past the end. */
+    public long skipTo(Sought sought, long from) {
+        return from;
+    }
+
+    /** A tenant's part of all that the base covers. */
+    public Usage usage(Id128 tenant) {
+        Usage usage = Usage.NONE;
+        for (long index = 1; index <= base.end().index(); index++) {
+            usage = slot(index).owner() == tenant.high() ? usage.plus(Usage.of(view(index), tenant)) : usage;
+        }
+        return usage;
     }
 
     /** The index of the entry that holds a version of a stream, or 0. */

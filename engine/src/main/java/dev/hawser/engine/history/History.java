@@ -10,8 +10,10 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoredBase;
@@ -132,6 +134,28 @@ public final class History implements StoreReads {
         StoredBase stored = index == 0 ? trims.base(shard) : null;
         StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
         return stored == null || head == null ? index : log(stored).findVersion(streamKey, head, version);
+    }
+
+    @Override
+    public long skipTo(int shard, Sought sought, long from) {
+        long local = store.skipTo(shard, sought, from);
+        StoredBase stored = trims.base(shard);
+        if (stored == null || from > stored.trimmed().index()) {
+            return local;
+        }
+        long archived = log(stored).skipTo(sought, from);
+        return archived <= stored.trimmed().index() ? archived : Math.max(local, stored.trimmed().index() + 1);
+    }
+
+    /** A tenant's part of the log, at least through a committed index. */
+    public Usage usage(int shard, Id128 tenant, long through) {
+        StoredBase stored = trims.base(shard);
+        long archived = stored == null ? 0 : stored.base().end().index();
+        Usage local = store.usage(shard, tenant, archived, Math.max(archived, through));
+        if (trims.trimmed(shard) > archived) {
+            return usage(shard, tenant, through);
+        }
+        return stored == null ? local : local.plus(log(stored).usage(tenant));
     }
 
     /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */
