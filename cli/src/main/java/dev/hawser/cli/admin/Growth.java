@@ -30,12 +30,12 @@ record Growth(Admin admin) {
     }
 
     /**
-     * The status to plan by. A node that has just been added to a restored cluster uses a key far above the directory's record
-     * of it, and can be given no next one until it has reported that key.
+     * A node that has just been added to a restored cluster uses a key far above the directory's record of it. No revocation
+     * would reach its next key, so it can be given none until it has reported that one.
      */
-    ClusterStatus look() throws InterruptedException {
+    private ClusterStatus withKeysRecorded(ClusterStatus first) throws InterruptedException {
         Deadline deadline = new Deadline(REPORT_PATIENCE);
-        ClusterStatus status = admin.status();
+        ClusterStatus status = first;
         while (hasUnrecordedKey(status) && deadline.pause()) {
             status = admin.status();
         }
@@ -53,12 +53,13 @@ record Growth(Admin admin) {
             return List.of();
         }
         List<Integer> due = status.topology().members().stream().map(NodeEntry::id).toList();
-        List<IssuedKey> keys = new Rotation(admin, admin.authority()).sign(status, due);
+        List<IssuedKey> keys = new Rotation(admin, admin.authority()).sign(withKeysRecorded(status), due);
         Set<Integer> missing = new TreeSet<>(due);
         keys.forEach(key -> missing.remove(key.keyCertificate().node()));
         if (!missing.isEmpty()) {
             throw CliException.failed("no shard was moved: shards would gain copies, which retires every node's key,"
-                    + " and " + Names.nodes(missing) + " gave no answer. Start what is down, or"
+                    + " and " + Names.nodes(missing)
+                    + " gave no answer or can take no new key yet. Start what is down, or"
                     + " `hawser node remove` it, and then run `hawser shards rebalance`");
         }
         return keys.stream().map(Change.IssueKey::new).toList();

@@ -25,7 +25,7 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
         List<Change.Place> plan = new ArrayList<>();
         List<Change> changes = new ArrayList<>();
         Growth growth = new Growth(admin);
-        Judgement<Change> first = Judgement.order(admin, growth::look, status -> {
+        Judgement<Change> first = Judgement.order(admin, status -> {
             plan.clear();
             plan.addAll(planner.apply(status.topology(), status.unfitForMoves()));
             changes.clear();
