@@ -50,9 +50,8 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
             if (timeMillis < nowMillis - GOOD_FOR.toMillis() || timeMillis > nowMillis + GOOD_FOR.toMillis()) {
                 return null;
             }
-            Credential signer = directory.signer(keyName, call.question(directory.cluster(), timeMillis, keyName),
-                    signature);
-            return signer == null || signer.hasExpired(nowMillis) ? null : signer;
+            return directory.signer(keyName, call.question(directory.cluster(), timeMillis, keyName),
+                    signature, nowMillis);
         }
 
         public byte[] encode() {

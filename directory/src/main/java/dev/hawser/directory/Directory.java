@@ -348,14 +348,23 @@ public final class Directory implements Membership {
         return stateMachine.accounts.isProvisioned(credential);
     }
 
-    /** Returns null if the key or pass is malformed, unknown or revoked. It does not look at whom a pass is for. */
-    public @Nullable Credential authenticate(String key) {
+    /** Returns null if the key or pass is malformed, unknown, revoked or expired. It does not look at whom a pass is for. */
+    public @Nullable Credential authenticate(String key, long nowMillis) {
+        return unlessExpired(unrevoked(key), nowMillis);
+    }
+
+    /** The key's credential even if that has expired, so this must let nobody in. */
+    public @Nullable Credential unrevoked(String key) {
         return stateMachine.authenticator.authenticate(key);
     }
 
     /** The credential with this key's name, or null unless it is in force and made the signature. */
-    public @Nullable Credential signer(byte[] keyName, Hash digest, byte[] signature) {
-        return stateMachine.authenticator.signer(keyName, digest, signature);
+    public @Nullable Credential signer(byte[] keyName, Hash digest, byte[] signature, long nowMillis) {
+        return unlessExpired(stateMachine.authenticator.signer(keyName, digest, signature), nowMillis);
+    }
+
+    private static @Nullable Credential unlessExpired(@Nullable Credential credential, long nowMillis) {
+        return credential == null || credential.hasExpired(nowMillis) ? null : credential;
     }
 
     /** The version below which a node cannot know this key or pass yet; 0 if it is malformed. */

@@ -94,13 +94,13 @@ class ProvisionersTest {
     void itManagesItsTenantsUnderItsOwnNameAndTheLogsTime() {
         BearerKey key = newKey();
         Outcome outcome = provision(issuing(key, Access.READ, "mine"), new Change.SetQuota("mine", 9));
-        assertEquals(directory.authenticate(signup.text(0)).name() + " (label)", outcome.actor());
+        assertEquals(directory.unrevoked(signup.text(0)).name() + " (label)", outcome.actor());
         assertEquals(cluster.nowMillis, outcome.timeMillis());
         assertEquals(9, directory.tenant("mine").bytesPerSecond());
-        assertTrue(directory.authenticate(key.text(0)).mayRead("mine"));
-        assertFalse(directory.authenticate(signup.text(0)).mayRead("mine"));
+        assertTrue(directory.unrevoked(key.text(0)).mayRead("mine"));
+        assertFalse(directory.unrevoked(signup.text(0)).mayRead("mine"));
         provision(new Change.RevokeCredential(key.hash().high()));
-        assertNull(directory.authenticate(key.text(0)));
+        assertNull(directory.unrevoked(key.text(0)));
     }
 
     @Test
@@ -143,7 +143,7 @@ class ProvisionersTest {
                         command(signup, cluster.tenant("new", 1), change).sign(id, signup.key())));
         BearerKey key = newKey();
         assertNotNull(provision(cluster.tenant("theirs", 1), issuing(key, Access.READ, "theirs")).refusal());
-        assertNull(directory.authenticate(key.text(0)));
+        assertNull(directory.unrevoked(key.text(0)));
     }
 
     @Test
@@ -193,7 +193,7 @@ class ProvisionersTest {
         assertIgnored(new DirectoryRecord.Ordered(0, adas.body(), adas.byAuthority().signature()).encode());
         assertEquals("authority 0", directory.audit().getLast().actor());
         cluster.commit(honest);
-        assertTrue(directory.outcome(command.id()).actor().startsWith(directory.authenticate(ada.text(0)).name()));
+        assertTrue(directory.outcome(command.id()).actor().startsWith(directory.unrevoked(ada.text(0)).name()));
     }
 
     @Test

@@ -96,10 +96,10 @@ class SignedCommandTest {
     @Test
     void aCredentialReachesOnlyWhatItNames() {
         cluster.run(cluster.tenant("a", 1), cluster.tenant("b", 1), cluster.tenant("c", 1));
-        Credential reader = directory.authenticate(issue(Access.READ, "a", "b"));
+        Credential reader = directory.unrevoked(issue(Access.READ, "a", "b"));
         assertTrue(reader.mayRead("a") && reader.mayRead("b"));
         assertFalse(reader.mayRead("c") || reader.mayWrite("a") || reader.allTenants() || reader.admin());
-        Credential writer = directory.authenticate(issue(Access.WRITE));
+        Credential writer = directory.unrevoked(issue(Access.WRITE));
         assertTrue(writer.mayWrite("c"));
         assertFalse(writer.mayRead("c") || writer.allTenants() || writer.admin());
     }
@@ -110,12 +110,12 @@ class SignedCommandTest {
         assertEquals(directory.version(), Directory.notBefore(key));
         for (int at = 0; at < key.length(); at++) {
             String edited = key.substring(0, at) + (key.charAt(at) == 'A' ? 'B' : 'A') + key.substring(at + 1);
-            assertNull(directory.authenticate(edited));
+            assertNull(directory.unrevoked(edited));
             assertEquals(0, Directory.notBefore(edited));
         }
-        Credential credential = directory.authenticate(key);
+        Credential credential = directory.unrevoked(key);
         assertNull(cluster.run(new Change.RevokeCredential(credential.id())));
-        assertNull(directory.authenticate(key));
+        assertNull(directory.unrevoked(key));
         assertNotNull(cluster.run(new Change.IssueCredential(credential)));
     }
 
@@ -125,7 +125,7 @@ class SignedCommandTest {
         assertEquals("this is the last admin credential; create another first", cluster.run(revoke));
         issue(Access.ADMIN);
         assertNull(cluster.run(revoke));
-        assertNull(directory.authenticate(cluster.adminKey.text(0)));
+        assertNull(directory.unrevoked(cluster.adminKey.text(0)));
     }
 
     @Test

@@ -20,9 +20,9 @@ record Forwarding(Directory directory, Retirements known) implements ForwardingS
     /** A tenant never moves, so a copy that is behind is still right about those that it has. */
     @Override
     public @Nullable ShardRange locate(String key, String name) {
-        Credential credential = directory.authenticate(key);
+        Credential credential = directory.authenticate(key, System.currentTimeMillis());
         Tenant tenant = directory.tenant(name);
-        return tenant != null && credential != null && !credential.hasExpired(System.currentTimeMillis())
+        return tenant != null && credential != null
                 && (credential.mayRead(name) || credential.mayWrite(name))
                         ? tenant.shards()
                         : null;

@@ -176,7 +176,7 @@ class PassTest implements NodeConnection.Listener {
         assertInstanceOf(Reply.Page.class, ask(connection, read(pass)));
 
         cluster.order(new Change.RevokeCredential(key.hash().high()));
-        until("node 2 has heard", () -> cluster.node(2).engine().directory().authenticate(key.text(0)) == null);
+        until("node 2 has heard", () -> cluster.node(2).engine().directory().unrevoked(key.text(0)) == null);
         assertRefused(ask(connection, read(pass)));
     }
 

@@ -62,7 +62,7 @@ class RelayedPassTest {
                     id, _ -> 0, 30_000, this).join();
             ClientPort port = new ClientPort(_ -> (request, reply) -> {
                 seen.add(request);
-                if (older && isAttest(request) && node.engine().directory().authenticate(request.key()) == null) {
+                if (older && isAttest(request) && node.engine().directory().unrevoked(request.key()) == null) {
                     reply.accept(Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "no such key"));
                 } else {
                     long sent = ids.incrementAndGet();

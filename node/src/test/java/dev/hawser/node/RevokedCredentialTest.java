@@ -35,7 +35,7 @@ class RevokedCredentialTest {
     private static String issue(TestCluster cluster, BearerKey key, Access access) {
         cluster.order(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(), "test")));
         Await.until("all know the key", () -> cluster.nodes().stream()
-                .allMatch(node -> node.engine().directory().authenticate(key.text(0)) != null));
+                .allMatch(node -> node.engine().directory().unrevoked(key.text(0)) != null));
         return key.text(0);
     }
 

@@ -91,7 +91,7 @@ class ArchivedLossTest {
             assertTrue(
                     cluster.ok("node vouch --accept-loss 1 2 --dry-run").out().contains("which only a restore keeps"));
             cluster.ok("node vouch --accept-loss 1 2");
-            assertNull(cluster.running(1).engine().directory().authenticate(key));
+            assertNull(cluster.running(1).engine().directory().unrevoked(key));
         }
     }
 

@@ -28,7 +28,7 @@ class LongDrillTest {
             Vaults.copy(dir.resolve("vault"), copy);
             real.ok(Vaults.restore(copy, dir.resolve("drill"), 3) + " --drill");
             String drillsKey = Profile.load(dir.resolve("drill/admin.profile")).key();
-            assertNull(real.running(1).engine().directory().authenticate(drillsKey));
+            assertNull(real.running(1).engine().directory().unrevoked(drillsKey));
         }
         try (var drill = Vaults.restored(dir.resolve("drill"), 4, 5, 6)) {
             drill.ok("keys rotate --authority");

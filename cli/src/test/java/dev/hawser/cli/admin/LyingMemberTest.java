@@ -82,7 +82,7 @@ class LyingMemberTest {
                 _ -> (_, call) -> result(done(WireReader.whole(call.body(), Id128::read))::write)));
 
         cluster.ok("credential revoke " + key);
-        assertNull(directoryAt(1).authenticate(key));
+        assertNull(directoryAt(1).unrevoked(key));
     }
 
     @Test
@@ -142,7 +142,7 @@ class LyingMemberTest {
             }));
             Lockout.carryOut(cluster.profile);
             String key = Profile.load(cluster.profile).key();
-            cluster.await("the key is known", () -> directoryAt(1).authenticate(key) != null);
+            cluster.await("the key is known", () -> directoryAt(1).unrevoked(key) != null);
             honestHandlers.forEach((node, honest) -> cluster.replace(node, "readmit", _ -> honest));
         }
     }

@@ -175,7 +175,7 @@ class StolenAuthorityTest {
                     honest -> (caller, call) -> {
                         if (caller.admin() && call.body()[0] == 0) {
                             ok(cluster, profile("signups"), "tenant create own" + signups.incrementAndGet());
-                            if (cluster.running(node).engine().directory().authenticate(theirs) != null) {
+                            if (cluster.running(node).engine().directory().unrevoked(theirs) != null) {
                                 theirKeys.add(
                                         ok(cluster, profile("theirs"), "tenant create --json theirs" + signups.get())
                                                 .json().get("key").asText());
@@ -187,7 +187,7 @@ class StolenAuthorityTest {
             cluster.ok("keys recover --no-wait --after " + lastOwn);
             assertLockedOut(cluster, thief);
             assertFalse(theirKeys.isEmpty());
-            theirKeys.forEach(key -> assertNull(cluster.running(1).engine().directory().authenticate(key)));
+            theirKeys.forEach(key -> assertNull(cluster.running(1).engine().directory().unrevoked(key)));
         }
     }
 

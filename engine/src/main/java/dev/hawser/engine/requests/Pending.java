@@ -41,7 +41,7 @@ abstract class Pending {
 
     /** Refuses the request if its credential has been revoked or has expired while it waited, and returns whether it may go on. */
     final boolean isStillAllowed() {
-        if (permit != null && hasDirectoryChanged() && loop.directory.authenticate(permit.key()) == null) {
+        if (permit != null && hasDirectoryChanged() && loop.directory.unrevoked(permit.key()) == null) {
             answer(RequestHandler.UNAUTHENTICATED);
         } else if (permit != null && permit.credential().hasExpired(loop.platform.wallMillis())) {
             answer(RequestHandler.expired(permit.credential()));

@@ -77,7 +77,13 @@ public final class RequestHandler {
         freshness.review();
     }
 
-    public static Reply.Failure expired(Credential credential) {
+    /** For a key that {@link Directory#authenticate} did not take. */
+    public static Reply.Failure refusalOfKey(Directory directory, String key, long nowMillis) {
+        Credential known = directory.unrevoked(key);
+        return known != null && known.hasExpired(nowMillis) ? expired(known) : UNAUTHENTICATED;
+    }
+
+    static Reply.Failure expired(Credential credential) {
         return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "the credential expired at " + credential.expires());
     }
 
@@ -132,7 +138,7 @@ public final class RequestHandler {
             return;
         }
         long version = directory.version();
-        Credential credential = directory.authenticate(request.key());
+        Credential credential = directory.authenticate(request.key(), loop.platform.wallMillis());
         if (trouble != null) {
             reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE,
                     credential == null ? "this node is starting, or is cut off" : trouble));
@@ -142,12 +148,8 @@ public final class RequestHandler {
             if (Directory.notBefore(request.key()) > version) {
                 retryAfterDirectorySync(request, reservation, version, sync, UNAUTHENTICATED, reply);
             } else {
-                reply.accept(UNAUTHENTICATED);
+                reply.accept(refusalOfKey(directory, request.key(), loop.platform.wallMillis()));
             }
-            return;
-        }
-        if (credential.hasExpired(loop.platform.wallMillis())) {
-            reply.accept(expired(credential));
             return;
         }
         String name = switch (request) {

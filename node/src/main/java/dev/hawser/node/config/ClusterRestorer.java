@@ -87,7 +87,7 @@ public final class ClusterRestorer {
         List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
         // The profile's credential may be from after the cut, and a cluster that nobody can operate is not restored.
         // A drill's files must hold no key that the real cluster takes.
-        Credential known = archived.directory().authenticate(admin.key());
+        Credential known = archived.directory().unrevoked(admin.key());
         BearerKey fresh = !drill && known != null && known.lastingAdmin()
                 ? null
                 : new BearerKey(Passes.newKey(new SecureRandom()));

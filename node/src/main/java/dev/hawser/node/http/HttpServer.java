@@ -187,8 +187,8 @@ public final class HttpServer implements AutoCloseable {
             NodeThreads threads) implements Backend {
         @Override
         public Caller identify(String key) {
-            Credential credential = Pass.isOne(key) ? null : directory.authenticate(key);
-            if (credential == null || credential.hasExpired(System.currentTimeMillis())) {
+            Credential credential = Pass.isOne(key) ? null : directory.authenticate(key, System.currentTimeMillis());
+            if (credential == null) {
                 return Caller.STRANGER;
             }
             return switch (credential.access()) {

@@ -166,7 +166,9 @@ public final class Operations {
                 return NOT_CURRENT;
             }
             // It may have caught up since the call was let in.
-            return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);
+            return directory.authenticate(call.key(), System.currentTimeMillis()) == null
+                    ? UNAUTHENTICATED
+                    : handler.call(credential, call);
         };
     }
 
@@ -210,14 +212,12 @@ public final class Operations {
         // Before the key is looked up, since catching up both ends the doubt and brings the revocation.
         boolean inDoubt = keyed && !mayHonourKeys.getAsBoolean();
         long version = directory.version();
-        Credential credential = keyed ? directory.authenticate(call.key()) : NOBODY;
+        Credential credential = keyed ? directory.authenticate(call.key(), System.currentTimeMillis()) : NOBODY;
         Handler handler = handlers.get(call.operation());
         if (credential == null) {
             reply.accept(Directory.notBefore(call.key()) > version
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
-                    : UNAUTHENTICATED);
-        } else if (credential.hasExpired(System.currentTimeMillis())) {
-            reply.accept(RequestHandler.expired(credential));
+                    : RequestHandler.refusalOfKey(directory, call.key(), System.currentTimeMillis()));
         } else if (handler == null) {
             reply.accept(NO_SUCH_OPERATION);
         } else if (inDoubt && !holdsAuthority.getAsBoolean()) {

@@ -26,7 +26,7 @@ public record PayerRules(Directory directory) {
 
     /** {@code tenant} is the one that a request names. A name that is not the key's to use buys nothing. */
     public Payer of(String key, @Nullable String tenant) {
-        Credential credential = directory.authenticate(key);
+        Credential credential = directory.authenticate(key, System.currentTimeMillis());
         if (credential == null) {
             return Payer.STRANGERS;
         }

@@ -72,7 +72,7 @@ final class HttpCluster implements AutoCloseable {
         long index = nodes
                 .order(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(tenants), "test"))).index();
         Await.until("all know the key", () -> nodes.nodes().stream()
-                .allMatch(node -> node.engine().directory().authenticate(key.text(0)) != null));
+                .allMatch(node -> node.engine().directory().unrevoked(key.text(0)) != null));
         return key.text(index);
     }
 

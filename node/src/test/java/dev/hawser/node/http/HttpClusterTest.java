@@ -199,7 +199,7 @@ class HttpClusterTest {
             }
             cluster.nodes.order(new Change.RevokeCredential(BearerKey.parse(service).hash().high()));
             Await.until("all know of the revocation", () -> cluster.nodes.nodes().stream()
-                    .allMatch(node -> node.engine().directory().authenticate(service) == null));
+                    .allMatch(node -> node.engine().directory().unrevoked(service) == null));
             cluster.post(1, key, "/v1/tenants/newcomer/streams/secret/events", event(1));
             for (; message.event().equals("message"); message = feed.next()) {
                 assertFalse(message.data().findValuesAsText("stream").contains("secret"));

@@ -44,7 +44,7 @@ final class Isolation extends Check {
             return;
         }
         String key = call.request.key();
-        if (history.directory().authenticate(key) == null && world.machines().stream().allMatch(this::isUpToDate)) {
+        if (history.directory().unrevoked(key) == null && world.machines().stream().allMatch(this::isUpToDate)) {
             revokedEverywhere.add(key);
         }
         boolean retired = history.directory().keyFloor(call.boot.node()) > call.boot.machine.signer().keyCertificate()
@@ -62,7 +62,7 @@ final class Isolation extends Check {
 
     private static boolean isRevokedAt(Boot boot, String key) {
         Directory directory = boot.engine().directory();
-        return directory.version() >= Directory.notBefore(key) && directory.authenticate(key) == null;
+        return directory.version() >= Directory.notBefore(key) && directory.unrevoked(key) == null;
     }
 
     @Override
@@ -76,7 +76,7 @@ final class Isolation extends Check {
             default -> null;
         };
         boolean refused = reply instanceof Reply.Failure failure && TELL_NOTHING.contains(failure.code());
-        Credential credential = history.directory().authenticate(call.request.key());
+        Credential credential = history.directory().unrevoked(call.request.key());
         if (mustRefuse.remove(call)) {
             require(refused, () -> call + " has a revoked credential, and gives " + Words.of(reply));
             world.reach(Landmark.REVOKED_CREDENTIAL_REFUSED, call.boot);

@@ -80,7 +80,7 @@ class BusyDirectoryTest {
             s.until("all have backed it",
                     () -> preVotes.held.stream().map(Stage.Dam.Held::from).distinct().count() == 4);
             s.operator.revokeCredential(s.key);
-            s.until("the key is revoked", () -> restarted.boot().engine().directory().authenticate(s.key) == null);
+            s.until("the key is revoked", () -> restarted.boot().engine().directory().unrevoked(s.key) == null);
             s.run(SECOND);
             restarted.kill();
             restarted.start();

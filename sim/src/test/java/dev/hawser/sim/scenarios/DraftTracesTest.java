@@ -278,7 +278,7 @@ class DraftTracesTest {
             s.c.restore(beforeRevoking);
             s.c.start();
             for (int i = 0; i < 30; i++) {
-                assertNotNull(s.c.boot().engine().directory().authenticate(s.key));
+                assertNotNull(s.c.boot().engine().directory().unrevoked(s.key));
                 assertNotEquals(RecoveryStatus.RECOVERED, s.replica(s.c).incarnation().recoveryStatus());
                 assertRefused(s.ask(s.c, s.newRead(token)), ErrorCode.UNAVAILABLE);
                 s.run(100 * MILLI);

@@ -27,7 +27,7 @@ class ExpiringKeysTest {
             Instant end = Instant.ofEpochMilli(s.b.boot().wallMillis()).plusSeconds(5);
             s.operator.order(List.of(new Change.IssueCredential(
                     Credential.of(bearer.hash(), Access.CONSUME, List.of(), "").expiringAt(end))), _ -> {});
-            s.until("B knows the key", () -> s.b.boot().engine().directory().authenticate(key) != null);
+            s.until("B knows the key", () -> s.b.boot().engine().directory().unrevoked(key) != null);
             s.read(s.b, s.commit().token());
             assertInstanceOf(Reply.FeedPage.class, s.ask(s.b, new Request.Feed(key, null, null, 0, 0, 10, 0)));
 

@@ -49,7 +49,7 @@ class LateStarterTest {
             List<Machine> early = onlyThreeHoldTheDirectory(s);
             List<Runnable> putBacks = early.stream().map(Machine::copyWithBundle).toList();
             s.operator.revokeCredential(s.key);
-            s.until("E has heard", () -> copy(s.e).authenticate(s.key) == null);
+            s.until("E has heard", () -> copy(s.e).unrevoked(s.key) == null);
             s.run(SECOND);
             // The simulator's own history is the one that is lost here.
             s.endChecks();
@@ -61,8 +61,8 @@ class LateStarterTest {
             s.e.start();
             s.until("an alarm names the fork", () -> s.nodes.stream().flatMap(node -> node.boot().alarms().stream())
                     .anyMatch(alarm -> alarm.contains("different histories of the directory")));
-            assertNotNull(copy(s.a).authenticate(s.key));
-            assertNull(copy(s.e).authenticate(s.key));
+            assertNotNull(copy(s.a).unrevoked(s.key));
+            assertNull(copy(s.e).unrevoked(s.key));
             KnownBug.shows("E has the others' directory", () -> s.until("E has the others' directory",
                     () -> copy(s.e).position().equals(copy(s.a).position())));
 

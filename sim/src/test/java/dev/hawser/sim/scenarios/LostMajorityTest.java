@@ -31,7 +31,7 @@ class LostMajorityTest {
     private static void revokeTheKey(Stage s) {
         s.operator.revokeCredential(s.key);
         s.until("every node that runs has heard", () -> s.network.running().stream()
-                .allMatch(boot -> boot.engine().directory().authenticate(s.key) == null));
+                .allMatch(boot -> boot.engine().directory().unrevoked(s.key) == null));
         s.run(SECOND);
     }
 
@@ -55,7 +55,7 @@ class LostMajorityTest {
             s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
             loseAndAccept(s, DIRECTORY, allAreLost ? List.of(s.c, s.d, s.e) : List.of(s.d, s.e));
             s.recover();
-            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().authenticate(s.key)));
+            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().unrevoked(s.key)));
 
             // A later member takes the entries under their new seals.
             s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
@@ -75,7 +75,7 @@ class LostMajorityTest {
             s.run(SECOND);
             s.nodes.forEach(Machine::start);
             s.recover();
-            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().authenticate(s.key)));
+            s.nodes.forEach(node -> assertNull(node.boot().engine().directory().unrevoked(s.key)));
         });
     }
 
@@ -96,7 +96,7 @@ class LostMajorityTest {
                     () -> members.stream().allMatch(node -> node.boot().engine().replica(DIRECTORY).answers()));
             s.nodes.forEach(Machine::start);
             s.until("they have the order", () -> members.stream()
-                    .allMatch(node -> node.boot().engine().directory().authenticate(s.key) == null));
+                    .allMatch(node -> node.boot().engine().directory().unrevoked(s.key) == null));
             deltas.remove();
         });
     }

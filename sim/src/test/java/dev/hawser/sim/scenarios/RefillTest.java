@@ -28,7 +28,7 @@ class RefillTest {
             s.within(20 * SECOND, "the directory takes orders",
                     () -> lost.stream().anyMatch(node -> node.boot().engine().replica(DIRECTORY).takesProposals()));
             s.operator.revokeCredential(s.key);
-            s.until("D has the order", () -> s.d.boot().engine().directory().authenticate(s.key) == null);
+            s.until("D has the order", () -> s.d.boot().engine().directory().unrevoked(s.key) == null);
             s.e.start();
         });
     }
