@@ -81,8 +81,8 @@ Below level 4 a voter still grants a leap to a vouched candidate, so that a plai
 Every node has a copy of the directory, which travels as deltas, outside rule 3. So a node that was away may have entries that were given up. It cuts its copy back and restarts (`DirectoryRewind`).
 
 Rule 4's majority is counted by the directory's placement, and a recovered directory may have lost a move. A model tester so had one shard served by both sides of that move. Three changes followed.
-The command first applies the orders that only the archive has, so with an archive hardly any is lost. While the directory is down, silent nodes that are enough to serve a shard must all be named, as stopped.
-And a replica on the far side of a lost move is set aside (`LostMoves`). Nodes that are named, and were only cut off, still serve their own callers until they hear a peer. Nothing can reach them sooner.
+The command first applies the orders that only the archive has, so with an archive hardly any is lost. While the directory may lack orders, [nothing is recovered](bugs/lost-move-is-served-twice.md) if the silent nodes are enough to serve a shard.
+And a replica on the far side of a lost move is set aside (`LostMoves`).
 
 ## What the first version missed
 

@@ -3,6 +3,7 @@ package dev.hawser.admin;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.topology.Era;
+import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
@@ -23,6 +24,7 @@ public final class ClusterStatus {
     private final DirectoryView directory;
     private final Map<Integer, NodeStatus> reports;
     private final Map<Integer, String> silent;
+    private final SilentNodes silentNodes;
     private final List<ShardStatus> shards;
 
     /** {@code silent} holds the reason for each node that gave no report. */
@@ -31,6 +33,7 @@ public final class ClusterStatus {
         this.reports = new TreeMap<>(reports);
         this.silent = new TreeMap<>(silent);
         Topology topology = directory.topology();
+        silentNodes = silent.isEmpty() ? SilentNodes.NONE : SilentNodes.of(topology, reports.keySet());
         shards = topology.shards().mapToObj(shard -> new ShardStatus(shard, topology.placement(shard), new TreeMap<>()))
                 .toList();
         enter(reports, _ -> true);
@@ -150,14 +153,17 @@ public final class ClusterStatus {
         return ends;
     }
 
-    /**
-     * The silent nodes that a recovery must be told to go on without. Those are the members of a shard that has lost only a minority
-     * of its disks. While the directory is down it is all, if they are enough to serve the shard by a move that only they know of.
-     */
+    /** The nodes that may hold shards by moves that only they know of. There are none while the directory serves. */
+    public SilentNodes mayHoldUnknownShards() {
+        return shard(Shards.DIRECTORY).serving() ? SilentNodes.NONE : silentNodes;
+    }
+
+    public SilentNodes silentNodes() {
+        return silentNodes;
+    }
+
+    /** The silent members of a shard that has lost only a minority of its disks. A recovery must be told to go on without them. */
     public List<Integer> couldStillSave(ShardStatus shard) {
-        if (!shard(Shards.DIRECTORY).serving() && silent.size() >= Shards.majority(shard.voters().size())) {
-            return List.copyOf(silent.keySet());
-        }
         return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.admin;
 
 import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
@@ -21,10 +22,11 @@ import java.util.stream.Stream;
  * @param silentFormer nodes that did not answer, and may have kept the copy that a majority has lost
  * @param toName the nodes whose loss a recovery must be told to accept
  * @param dispensable the nodes for which {@code node lost} would be enough
+ * @param unseen the nodes that may hold it by a move that only they know of
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking, List<Integer> full, int silentLeader, List<Integer> silentFormer, Copies copies,
-        List<Integer> toName, List<Integer> dispensable) {
+        List<Integer> toName, List<Integer> dispensable, SilentNodes unseen) {
     /** What the logs of the members that answered are worth. */
     enum Copies {
         USABLE(""),
@@ -64,7 +66,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
                     List.of(), 0, silentFormer(status, shard), copies,
-                    toName(status, shard, copies), status.couldGoOnWithout(shard));
+                    toName(status, shard, copies), status.couldGoOnWithout(shard), status.mayHoldUnknownShards());
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -86,11 +88,6 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     private static List<Integer> silentFormer(ClusterStatus status, ShardStatus shard) {
-        List<Integer> unseen = status.couldStillSave(shard).stream().filter(node -> !shard.voters().contains(node))
-                .toList();
-        if (!unseen.isEmpty()) {
-            return unseen;
-        }
         Placement placement = shard.placement();
         boolean moveIsLost = shard.id() != Shards.DIRECTORY && shard.hasLostAMajority()
                 && shard.replicas().values().stream()
@@ -114,7 +111,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
                 tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), Copies.USABLE,
-                List.of(), List.of());
+                List.of(), List.of(), SilentNodes.NONE);
     }
 
     String cause() {
@@ -146,25 +143,22 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             return "If its peers cannot reach its client port either, another member takes over in seconds."
                     + " Otherwise check the network from here.";
         }
-        String former = silentFormer.isEmpty()
-                ? ""
-                : "First start " + Names.nodes(silentFormer) + ", which may have a copy from the other side of a move."
-                        + " If you cannot, make sure that no process runs there. ";
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
+        String first = beforeARecovery(start);
         String putBack = lostData.isEmpty() ? "" : "Put back the disks of " + Names.nodes(lostData) + " if you can. ";
         String recover = "run `hawser node vouch --accept-loss "
                 + Names.arguments(toName) + "`.";
         if (copies == Copies.SPLIT) {
-            return start + "They agree on one within seconds if they can. If they do not, " + recover;
+            return first + "They agree on one within seconds if they can. If they do not, " + recover;
         }
         if (copies == Copies.OUTDATED) {
-            return former + start + (lostData.isEmpty()
+            return first + (lostData.isEmpty()
                     ? "If you have put back every data folder, run `hawser node vouch --accept-loss --put-back`. Otherwise put"
                     : "Put") + " back newer disks if you can. To go on without what they held,"
                     + " which may include acknowledged events, " + recover;
         }
         if (copies == Copies.LOST_SINCE_RESTORE) {
-            return former + start + putBack + "With no copy left, restore the cluster from its archive again:"
+            return first + putBack + "With no copy left, restore the cluster from its archive again:"
                     + " a restored shard does not go on from empty disks.";
         }
         if (endsWithAnElection()) {
@@ -183,10 +177,20 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + " was restored from a copy, run `hawser node vouch " + Names.arguments(unverified) + "`.";
         }
         if (unverified.size() + lostData.size() >= lacking) {
-            return former + start + putBack + "To go on without what they held,"
+            return first + putBack + "To go on without what they held,"
                     + " which may include acknowledged events, " + recover;
         }
         return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();
+    }
+
+    private String beforeARecovery(String startMembers) {
+        if (unseen.couldServeAShard()) {
+            return "A recovery must wait, since " + RecoveryAdvice.of(unseen) + ". ";
+        }
+        return silentFormer.isEmpty()
+                ? startMembers
+                : "First start " + Names.nodes(silentFormer) + ", which may have a copy from the other side of a move. "
+                        + startMembers;
     }
 
     private boolean endsWithAnElection() {

@@ -5,12 +5,14 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.RecoveryAdvice;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
@@ -111,6 +113,7 @@ final class Salvage {
 
     /** Returns the records, once their shards serve. */
     List<RecoveryRecord> run() throws IOException, InterruptedException {
+        requireFewSilent();
         boolean directoryIsDue = isDue(status.shard(Shards.DIRECTORY));
         List<Integer> nodes = status.reports().keySet().stream()
                 .filter(node -> directoryIsDue || consent.lost.contains(node)).toList();
@@ -136,7 +139,16 @@ final class Salvage {
         return recoverAll();
     }
 
-    /** The archive gets each order within seconds, so with it no move or revocation need be given up. */
+    /** Nobody's word is taken that a node is stopped. Nor is the archive's, since a move can finish before its order is there. */
+    private void requireFewSilent() {
+        SilentNodes silent = consent.putBack ? status.silentNodes() : status.mayHoldUnknownShards();
+        if (silent.couldServeAShard()) {
+            throw CliException.failed(
+                    "nothing was recovered, since " + RecoveryAdvice.of(silent) + ". Then see `hawser status`");
+        }
+    }
+
+    /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
     private void keepArchivedOrders() {
         String trouble = consent.withoutArchive || ArchiveSummary.of(status).location() == null
                 ? "no archive is used"
@@ -148,6 +160,8 @@ final class Salvage {
     }
 
     private List<RecoveryRecord> recoverAll() throws InterruptedException {
+        // The best copy of the directory may have brought more nodes, or smaller replica sets.
+        requireFewSilent();
         if (!consent.dryRun) {
             new RecoveryCalls(admin)
                     .acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
@@ -188,7 +202,7 @@ final class Salvage {
                 : status.couldStillSave(shard).stream().filter(node -> !isAccepted(node)).toList();
         if (!unnamed.isEmpty()) {
             leave(shard.id(), "the disks of " + Names.nodes(unnamed)
-                    + " may have more; start them, or make sure that they are stopped and name them too");
+                    + " may have more; start them, or name them too");
         }
         return unnamed.isEmpty();
     }

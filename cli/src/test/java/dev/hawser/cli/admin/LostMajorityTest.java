@@ -157,6 +157,36 @@ class LostMajorityTest {
         }
     }
 
+    @Test
+    void nothingIsRecoveredWhileSilentNodesCouldServeAShard() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 8, 1, Map.of())) {
+            append(cluster);
+            cluster.awaitAtRest();
+            List<Integer> members = cluster.running(1).engine().directory().topology().placement(Shards.DIRECTORY)
+                    .current();
+            int[] silent = IntStream.rangeClosed(1, 8).filter(node -> !members.contains(node)).toArray();
+            int[] lost = members.stream().mapToInt(node -> node).sorted().limit(3).toArray();
+            String advice = "Start or reconnect at least 1 of those nodes";
+            cluster.stop(silent);
+            cluster.refused("node vouch --accept-loss --put-back", advice);
+
+            cluster.stop(lost);
+            for (int node : lost) {
+                cluster.emptyDisk(node);
+            }
+            cluster.start(lost);
+            cluster.awaitSaying(advice);
+            String namingAll = "node vouch --accept-loss 1 2 3 4 5 6 7 8";
+            cluster.refused(namingAll, advice);
+
+            cluster.emptyDisk(silent[0]);
+            cluster.start(silent[0]);
+            cluster.await("it answers", () -> !cluster.run("status").out().contains("A recovery must wait"));
+            assertTrue(cluster.ok(namingAll).err().contains("Recovered the directory"));
+            cluster.ok("tenant create globex");
+        }
+    }
+
     /** As their supervisors would. */
     static void restartWhenStopped(OperatedCluster cluster, int... nodes) throws Exception {
         cluster.await("they stop, to be started again",

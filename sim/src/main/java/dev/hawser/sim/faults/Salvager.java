@@ -2,10 +2,12 @@ package dev.hawser.sim.faults;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.engine.recovery.RecoverySteps;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.world.Boot;
@@ -60,6 +62,13 @@ public final class Salvager {
      */
     public @Nullable RecoveryRecord recover(int shard, List<Boot> nodes, List<RecoveryRecord> archived,
             Consumer<RecoveryRecord> signed, Predicate<Boot> handed) {
+        boolean mayLackOrders = putBack || shard == Shards.DIRECTORY
+                || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
+        if (mayLackOrders
+                && SilentNodes.of(topology(nodes), nodes.stream().map(Boot::node).toList()).couldServeAShard()) {
+            world.trace(() -> "operator: shard " + shard + " is not recovered, since too many nodes are silent");
+            return null;
+        }
         long command = world.dice.nextLong();
         RecoveryPlan plan = plan(shard, nodes, recoveries -> recoveries.copies(Set.of(shard)));
         if (plan == null) {

@@ -4,8 +4,6 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
@@ -15,8 +13,6 @@ import dev.hawser.directory.Directory;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.sim.faults.Salvager;
-import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
@@ -71,29 +67,6 @@ class GivenUpEventsTest {
     }
 
     @Test
-    void nodesThatWereTakenForStoppedServeNoShardWhoseMoveWasGivenUp() {
-        play(s -> {
-            Machine[] far = farSide(s);
-            Runnable recoverDirectory = leaveCBehind(s);
-            s.moveAndWait(far);
-            s.run(2 * SECOND);
-            s.isolate(far);
-            recoverDirectory.run();
-            recoverNearSide(s, 0);
-            assertEquals(2, s.commit(s.a, s.b, s.c).version());
-
-            List<Reply> replies = Stream.of(far).map(node -> s.ask(node, s.newAppend())).toList();
-            KnownBug.shows("version 2 is acknowledged twice", () -> assertFalse(
-                    replies.stream().anyMatch(reply -> reply instanceof Reply.Appended done && done.version() == 2),
-                    "version 2 is acknowledged twice"));
-
-            s.network.heal();
-            s.until("they give way once they hear a peer",
-                    () -> Stream.of(far).allMatch(node -> s.replica(node) == null && !node.setAside.isEmpty()));
-        });
-    }
-
-    @Test
     void aTenantThatIsCreatedAgainHasItsEventsOrTheyAreSetAside() {
         play(s -> {
             Machine[] far = farSide(s);
@@ -104,9 +77,7 @@ class GivenUpEventsTest {
             s.commit(List.of(far), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM, 0,
                     List.of(Event.json("first", "", "1"), Event.json("second", "", "2"))));
             s.run(2 * SECOND);
-            List.of(far).forEach(Machine::kill);
             recoverDirectory.run();
-            List.of(far).forEach(Machine::start);
             s.until("the creation is given up",
                     () -> s.nodes.stream().allMatch(node -> copy(node).tenant(LATE_TENANT) == null));
 
@@ -119,7 +90,7 @@ class GivenUpEventsTest {
         });
     }
 
-    /** Stops C. The result empties A and B, and recovers the directory from C's copy. */
+    /** Stops C. The result empties A and B, and recovers the directory from C's copy, as {@code --from} does. */
     private static Runnable leaveCBehind(Stage s) {
         LogPosition known = copy(s.c).position();
         s.c.kill();
@@ -128,16 +99,11 @@ class GivenUpEventsTest {
                 lost.wipe();
                 lost.giveUpDirectory(known, 0);
             }
+            List.of(farSide(s)).forEach(node -> node.giveUpDirectory(known, 0));
             s.c.start();
             s.run(5 * SECOND);
-            s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
-            recoverNearSide(s, DIRECTORY);
+            s.acceptLoss(DIRECTORY);
         };
-    }
-
-    private static void recoverNearSide(Stage s, int shard) {
-        List<Boot> near = Stream.of(s.a, s.b, s.c).map(Machine::boot).toList();
-        assertNotNull(new Salvager(s.world, s.operator).recover(shard, near, List.of(), _ -> {}, _ -> true));
     }
 
     private static String createTenant(Stage s) {

@@ -256,7 +256,7 @@ class NamedHistoriesTest {
         });
     }
 
-    /** C misses the move of the shard to D, E and F, who are stopped while it and the directory are recovered from C. */
+    /** C misses the move of the shard to D, E and F, whose disks turn up after it and the directory are recovered from C. */
     @Test
     void theFarSideOfALostMoveStopsServingAndSetsItsCopyAside() {
         Stage.play(Shape.plain(6, 3, 1), s -> {
@@ -272,7 +272,8 @@ class NamedHistoriesTest {
             s.commit();
             s.run(2 * SECOND);
             far.forEach(Machine::kill);
-            for (Machine lost : List.of(s.a, s.b)) {
+            List<Runnable> findDisks = far.stream().map(Machine::copyWithBundle).toList();
+            for (Machine lost : List.of(s.a, s.b, s.d, s.e)) {
                 lost.wipe();
                 lost.giveUpDirectory(known, 0);
             }
@@ -281,6 +282,7 @@ class NamedHistoriesTest {
             s.acceptLoss(DIRECTORY);
             s.acceptLoss(0);
             s.commit(s.a, s.b, s.c);
+            findDisks.forEach(Runnable::run);
             far.forEach(Machine::start);
             s.never(20 * SECOND, "the shard is served twice",
                     () -> far.stream().anyMatch(node -> s.replica(node) != null && s.replica(node).answers()));

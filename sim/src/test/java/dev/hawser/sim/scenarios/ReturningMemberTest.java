@@ -328,7 +328,9 @@ class ReturningMemberTest {
         emptied.forEach(Machine::start);
         s.run(5 * SECOND);
         List<Boot> inReach = s.network.running().stream().filter(boot -> !boot.isPaused()
-                && emptied.getFirst().boot().engine().failureDetector().reachable(boot.node())).toList();
+                && (boot.engine().replica(0) == null
+                        || emptied.getFirst().boot().engine().failureDetector().reachable(boot.node())))
+                .toList();
         assertNotNull(new Salvager(s.world, s.operator).recover(0, inReach, List.of(), _ -> {}, _ -> true));
     }
 

@@ -1,0 +1,135 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The directory and the shard begin on A, B and C. The shard moves while C is down. Its new members are then cut off, and A and B emptied. */
+class CutOffNodesTest {
+    private static final String TWICE = "version 2 is acknowledged twice";
+
+    /** Where C's copy of the directory ends. */
+    private LogPosition known;
+
+    private void play(Consumer<Stage> script) {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
+            s.recover();
+            s.run(2 * SECOND);
+            s.endChecks();
+            s.endsDown();
+            known = s.c.boot().engine().directory().position();
+            s.c.kill();
+            script.accept(s);
+        });
+    }
+
+    @Test
+    void aShardIsNotRecoveredWhileTheNodesThatItMovedToAreCutOff() {
+        play(s -> {
+            Machine[] far = s.allBut(s.a, s.b, s.c).toArray(Machine[]::new);
+            loseAMoveTo(s, far);
+            boolean recovered = recoverWithout(s, DIRECTORY, far);
+            assertFalse(isServedTwice(s, far), TWICE);
+            assertFalse(recovered, "the directory may have moved too");
+            assertEquals(2, s.commit(far).version());
+
+            s.network.heal();
+            s.until("C has the move", () -> s.c.boot().engine().directory().settledGeneration(0) > 0);
+            assertTrue(recoverWithout(s, DIRECTORY));
+            assertEquals(3, s.commit().version());
+            s.until("the earlier members give way",
+                    () -> Stream.of(s.a, s.b, s.c).allMatch(node -> s.replica(node) == null));
+        });
+    }
+
+    @Test
+    void itIsRecoveredOnceEnoughOfThemAnswerFromEmptyDisks() {
+        play(s -> {
+            Machine f = s.nodes.getLast();
+            loseAMoveTo(s, s.d, s.e, f);
+            s.isolate(s.d, s.e);
+            empty(s, f);
+            assertFalse(recoverWithout(s, DIRECTORY, s.d, s.e));
+            assertEquals(2, s.commit(s.d, s.e).version());
+
+            s.isolate(s.d);
+            empty(s, s.e);
+            assertTrue(recoverWithout(s, DIRECTORY, s.d));
+            assertTrue(recoverWithout(s, 0, s.d));
+            assertEquals(2, s.commit(s.a, s.b, s.c).version());
+            assertFalse(s.ask(s.d, s.newAppend()) instanceof Reply.Appended);
+            awaitGivingWay(s, s.d);
+        });
+    }
+
+    @Test
+    void nodesThatOnlyLostOrdersAddedServeNoRecoveredShard() {
+        play(s -> {
+            for (int node : List.of(7, 8)) {
+                s.operator.addNode();
+                s.until("the node is added", () -> s.world.machines().size() == node);
+            }
+            Machine[] far = {s.d, s.world.machine(7), s.world.machine(8)};
+            loseAMoveTo(s, far);
+            var _ = recoverWithout(s, DIRECTORY, far);
+            boolean twice = isServedTwice(s, far);
+            KnownBug.shows(TWICE, () -> assertFalse(twice, TWICE));
+        });
+    }
+
+    @Test
+    void norDoesAReplicaSetThatLostOrdersShrank() {
+        play(s -> {
+            loseAMoveTo(s, s.d);
+            var _ = recoverWithout(s, DIRECTORY, s.d);
+            boolean twice = isServedTwice(s, s.d);
+            KnownBug.shows(TWICE, () -> assertFalse(twice, TWICE));
+            awaitGivingWay(s, s.d);
+        });
+    }
+
+    private void loseAMoveTo(Stage s, Machine... far) {
+        s.moveAndWait(far);
+        s.run(2 * SECOND);
+        s.isolate(far);
+        empty(s, s.allBut(far).stream().filter(node -> !node.equals(s.c)).toArray(Machine[]::new));
+        s.c.start();
+        s.run(5 * SECOND);
+        s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
+    }
+
+    private void empty(Stage s, Machine... nodes) {
+        List.of(nodes).forEach(Machine::wipe);
+        List.of(nodes).forEach(node -> node.giveUpDirectory(known, 0));
+        s.run(5 * SECOND);
+    }
+
+    private static boolean recoverWithout(Stage s, int shard, Machine... silent) {
+        return new Salvager(s.world, s.operator).recover(shard, s.allBut(silent).stream().map(Machine::boot).toList(),
+                List.of(), _ -> {}, _ -> true) != null;
+    }
+
+    private static boolean isServedTwice(Stage s, Machine... far) {
+        return recoverWithout(s, 0, far) && s.commit(s.a, s.b, s.c).version() == 2
+                && Stream.of(far).anyMatch(node -> s.ask(node, s.newAppend()) instanceof Reply.Appended);
+    }
+
+    private static void awaitGivingWay(Stage s, Machine node) {
+        s.network.heal();
+        s.until("it gives way once it hears a peer", () -> s.replica(node) == null && !node.setAside.isEmpty());
+    }
+}
