@@ -54,7 +54,7 @@ issued to clusters that exist. We kept SHA-256, so no index is rebuilt. Look aga
 
 ## Checks
 
-`BatchLayout` is the one reader of a batch's bytes, for blocks and single entries, and `BatchFormat` the one writer. Blocks hold
+`BodyLayout` is the one reader of a batch's bytes, for blocks and single entries, and `BatchFormat` the one writer. Blocks hold
 only format 2. Format 1 travels as sealed batches, which is how catch-up, moves and repairs already carry entries.
 
 Both checkers had taken a retry to be an equal event. The simulator's now compares without metadata to judge a retry, and with it to

@@ -1,9 +1,12 @@
 package dev.hawser.api;
 
+import dev.hawser.wire.EventEncoding;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param json whether the payload is one JSON value, which HTTP then returns as {@code data}
  * @param metadata one JSON object in UTF-8, or no bytes. It is signed and comes back byte for byte, but a retry may
  *        have other metadata, and the first is kept.
+ * @param occurredAt when it happened, by the caller's word, or null. Like metadata it is signed, and a retry may have another.
  */
-public record Event(String id, String type, byte[] data, boolean json, byte[] metadata) {
+public record Event(String id, String type, byte[] data, boolean json, byte[] metadata, @Nullable Instant occurredAt) {
     private static final byte[] NO_METADATA = {};
+
+    /** Throws {@link IllegalArgumentException} for a time outside the years 0 to 9999, which RFC 3339 cannot write. */
+    public Event {
+        if (occurredAt != null && !EventEncoding.holds(occurredAt)) {
+            throw new IllegalArgumentException("the event's occurred_at must be in the years 0000 to 9999, in UTC");
+        }
+    }
+
+    /** An event without a time of its own. */
+    public Event(String id, String type, byte[] data, boolean json, byte[] metadata) {
+        this(id, type, data, json, metadata, null);
+    }
 
     /** An event without metadata. */
     public Event(String id, String type, byte[] data, boolean json) {
@@ -40,7 +56,12 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
         if (object != null && object.isEmpty()) {
             throw new IllegalArgumentException("the event's metadata is empty; give a JSON object, or leave it out");
         }
-        return new Event(id, type, data, json, object == null ? NO_METADATA : utf8("metadata", object));
+        return new Event(id, type, data, json, object == null ? NO_METADATA : utf8("metadata", object), occurredAt);
+    }
+
+    /** This event with the time at which it happened, or with none for null. */
+    public Event withOccurredAt(@Nullable Instant time) {
+        return new Event(id, type, data, json, metadata, time);
     }
 
     private static byte[] utf8(String what, String text) {
@@ -85,6 +106,28 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
         return new String(data, StandardCharsets.ISO_8859_1).trim();
     }
 
+    /** As an entry stores it. Without a time of its own, these are the bytes of {@link #write}. */
+    public void writeWithTime(WireWriter out) {
+        int flags = (json ? EventEncoding.JSON : 0) | (occurredAt == null ? 0 : EventEncoding.TIMED);
+        out.string(id).string(type).u8(flags).bytes(data).bytes(metadata);
+        if (occurredAt != null) {
+            EventEncoding.writeTime(occurredAt, out);
+        }
+    }
+
+    public static Event readWithTime(WireReader in) {
+        String id = in.string();
+        String type = in.string();
+        int flags = EventEncoding.readFlags(in);
+        byte[] data = in.bytes();
+        int length = in.smallNumber();
+        return new Event(id, type, data, (flags & EventEncoding.JSON) != 0, length == 0 ? NO_METADATA : in.raw(length),
+                (flags & EventEncoding.TIMED) == 0
+                        ? null
+                        : Instant.ofEpochSecond(EventEncoding.readEpochSecond(in), EventEncoding.readNanos(in)));
+    }
+
+    /** Leaves out its time, which a client or node from before format 4 cannot read. */
     public void write(WireWriter out) {
         writeWithoutMetadata(out).bytes(metadata);
     }
@@ -110,7 +153,8 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Event event && id.equals(event.id) && type.equals(event.type) && json == event.json
-                && Arrays.equals(data, event.data) && Arrays.equals(metadata, event.metadata);
+                && Arrays.equals(data, event.data) && Arrays.equals(metadata, event.metadata)
+                && Objects.equals(occurredAt, event.occurredAt);
     }
 
     @Override

@@ -10,6 +10,8 @@ public final class Limits {
     /** Of data and metadata together. */
     public static final int APPEND_BYTES = 1 << 20;
     public static final int APPEND_EVENTS = 1000;
+    /** Of one atomic append, with those that it only checks. */
+    public static final int APPEND_STREAMS = 100;
     public static final int METADATA_BYTES = 16 << 10;
     public static final int NAME_BYTES = 256;
     public static final int PAGE_EVENTS = 1000;

@@ -10,7 +10,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -68,7 +68,7 @@ final class Follower implements Role {
             return rejection;
         }
         boolean free = fresh.isEmpty() || TailBudget.isFree(log, fresh);
-        if (!admits(fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch)
+        if (!admits(fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventsBody)
                 || (DiskSpace.leavesCertificates(replica) && onlyCertify(fresh)), free)) {
             return null;
         } else if (fresh.isEmpty()) {
@@ -90,7 +90,7 @@ final class Follower implements Role {
             }
         }
         askProofIfLong();
-        if (!fresh.isEmpty() && fresh.getLast().last().body() instanceof EventBatch) {
+        if (!fresh.isEmpty() && fresh.getLast().last().body() instanceof EventsBody) {
             askAcks();
         }
         return null;

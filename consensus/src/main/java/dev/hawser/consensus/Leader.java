@@ -9,7 +9,7 @@ import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
@@ -81,8 +81,8 @@ final class Leader implements Role {
         return ready && successor == 0;
     }
 
-    LogPosition propose(EventBatch eventBatch) {
-        unsealed.add(next(eventBatch));
+    LogPosition propose(EventsBody events) {
+        unsealed.add(next(events));
         replica.flushSoon();
         return head;
     }

@@ -10,7 +10,7 @@ import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -436,9 +436,9 @@ public final class Replica {
     /**
      * Gives a batch its place. It is committed only if {@link RaftLog#holds} that position once the commit passes it.
      */
-    public LogPosition propose(EventBatch eventBatch) {
+    public LogPosition propose(EventsBody events) {
         Invariant.check(takesProposals(), "only a ready leader proposes");
-        return ((Leader) role).propose(eventBatch);
+        return ((Leader) role).propose(events);
     }
 
     /** Has a leader commit the certificate, if it still follows the newest and its signers are still in force. */

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -72,8 +72,8 @@ public final class TailBudget {
     static long bytes(SealedBatch batch) {
         long bytes = 0;
         for (Entry entry : batch.entries()) {
-            bytes += entry.body() instanceof EventBatch eventBatch
-                    ? bytesOfBatch(eventBatch.unsequenced().eventKeys().size())
+            bytes += entry.body() instanceof EventsBody events
+                    ? bytesOfBatch(events.eventCount())
                     : entry.body().weight();
         }
         return bytes;

@@ -1,9 +1,7 @@
 package dev.hawser.node;
 
-import dev.hawser.api.StoredEvent;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
@@ -12,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +25,7 @@ final class SetAside {
 
     /** Returns the file, or null if there is no event. */
     static @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
-        Iterator<String> lines = entries.flatMap(SetAside::events).map(EventJson::line).iterator();
+        Iterator<String> lines = entries.flatMap(entry -> entry.events().stream()).map(EventJson::line).iterator();
         if (!lines.hasNext()) {
             return null;
         }
@@ -61,13 +58,6 @@ final class SetAside {
                 }
             }
         }
-    }
-
-    private static Stream<StoredEvent> events(Entry entry) {
-        return entry.body() instanceof EventBatch batch
-                ? LongStream.rangeClosed(batch.firstVersion(), batch.lastVersion())
-                        .mapToObj(version -> batch.stored(version, entry.index()))
-                : Stream.empty();
     }
 
     private static void sync(Path path) throws IOException {

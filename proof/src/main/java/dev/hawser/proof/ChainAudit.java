@@ -5,7 +5,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
@@ -77,8 +77,8 @@ final class ChainAudit {
         for (Entry entry : batch.entries()) {
             require(entry.shard() == shard && entry.follows(last) && entry.term() == batch.first().term(),
                     last.index() + 1, "it does not link to the entry before it");
-            require(entry.body() instanceof EventBatch eventBatch
-                    ? membership.belongs(shard, eventBatch.unsequenced())
+            require(entry.body() instanceof EventsBody events
+                    ? events.sections().stream().allMatch(section -> membership.belongs(shard, section.unsequenced()))
                     : batch.entries().size() == 1, entry.index(), "it does not belong here");
             last = entry.position();
         }

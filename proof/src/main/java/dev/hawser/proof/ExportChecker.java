@@ -4,7 +4,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.ProofException;
@@ -105,11 +105,11 @@ public final class ExportChecker {
     }
 
     private Entry acceptOwn(CheckpointBody body, Entry entry) {
-        if (!(entry.body() instanceof EventBatch eventBatch) || !eventBatch.owner().equals(head.tenant().id())
-                || !eventBatch.unsequenced().tenant().equals(head.tenant().tenant())) {
+        if (!(entry.body() instanceof EventsBody own) || !own.owner().equals(head.tenant().id())
+                || !own.sections().getFirst().unsequenced().tenant().equals(head.tenant().tenant())) {
             throw ProofException.at(body.shard(), entry.index(), "it is not this tenant's");
         }
-        events += eventBatch.unsequenced().eventKeys().size();
+        events += own.eventCount();
         return entry;
     }
 

@@ -7,7 +7,6 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.storage.StoredBase;
@@ -127,8 +126,8 @@ public final class FolderAudit {
         chain(batch.shard()).accept(batch);
         for (Entry entry : batch.entries()) {
             entries.increment();
-            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof EventBatch eventBatch) {
-                events.add(eventBatch.unsequenced().eventKeys().size());
+            if (entry.shard() != Shards.DIRECTORY) {
+                events.add(entry.body().eventCount());
             }
         }
     }

@@ -11,10 +11,13 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SaltedEvent;
+import dev.hawser.protocol.log.Sections;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,12 @@ class EntryViewTest {
     static Stream<Entry> entries() {
         Event plain = Event.json("é", "type", "[1]");
         return Stream.of(batch(BatchFormat.V1, plain), batch(BatchFormat.V2, plain.withMetadata("{}")),
+                new Entry(Batches.CLUSTER, 0, 2, 7, Batches.CLUSTER, new Sections(true,
+                        List.of((EventBatch) batch(BatchFormat.V2,
+                                plain.withOccurredAt(Instant.parse("0000-01-01T00:00:00.5Z"))).body(),
+                                new EventBatch(2, 1234,
+                                        new UnsequencedAppend(new Id128(1, 2), "t", "other", new Id128(5, 6),
+                                                List.of(plain)))))),
                 Batches.control(0, 1, Batches.origin(0)).first());
     }
 
@@ -35,9 +44,10 @@ class EntryViewTest {
         EntryView view = new EntryView(Batches.CLUSTER, out.array(), out.size());
         assertEquals(entry.position(), view.position());
         assertEquals(entry.body().owner(), view.tenantId());
-        assertEquals(entry.body() instanceof EventBatch batch
-                ? List.of(batch.stored(5, entry.index()), batch.stored(6, entry.index()))
-                : List.of(), LongStream.range(0, 10).filter(view::has).mapToObj(view::stored).toList());
+        assertEquals(entry.events(),
+                IntStream.range(0, view.sections()).boxed().flatMap(section -> LongStream.range(0, 10)
+                        .filter(version -> view.sectionOf(view.stream(section), version) == section)
+                        .mapToObj(version -> view.stored(section, version))).toList());
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -55,8 +56,10 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
         Store.Head head(String stream) {
             Store.Head head = new Store.Head(0, 0);
             for (Entry entry : entries()) {
-                if (entry.body() instanceof EventBatch eventBatch && eventBatch.unsequenced().stream().equals(stream)) {
-                    head = new Store.Head(eventBatch.lastVersion(), entry.index());
+                for (EventBatch section : entry.body().sections()) {
+                    if (section.unsequenced().stream().equals(stream)) {
+                        head = new Store.Head(section.lastVersion(), entry.index());
+                    }
                 }
             }
             return head;
@@ -96,7 +99,8 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
 
     /** A start takes any batch of several entries of format 2 for a copied run. */
     private static boolean maySpill(SealedBatch batch) {
-        return batch.first().body() instanceof EventBatch first && first.unsequenced().format() == BatchFormat.V2;
+        return batch.first().body() instanceof EventsBody first
+                && first.sections().getFirst().unsequenced().format() == BatchFormat.V2;
     }
 
     void checkRecovered(Map<Integer, SavedReplica> recovered) {
@@ -136,9 +140,8 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
             assertNull(store.entry(number, pastEnd));
             assertNull(store.run(number, pastEnd));
             assertEquals(shard.through(shard.committed).entries().stream()
-                    .flatMap(entry -> entry.body() instanceof EventBatch batch && batch.firstVersion() == 1
-                            ? Stream.of(batch.unsequenced().stream())
-                            : Stream.empty())
+                    .flatMap(entry -> entry.body().sections().stream()).filter(section -> section.firstVersion() == 1)
+                    .map(section -> section.unsequenced().stream())
                     .distinct().sorted().toList(), store.streams(number, Batches.TENANT, new byte[0], 1000));
             for (String stream : STREAMS) {
                 Store.Head head = shard.through(shard.committed).head(stream);
@@ -160,7 +163,7 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
             assertEquals(new Store.Slot(entry.position(), entry.body().owner().high()),
                     store.slot(shard, entry.index()));
             assertEquals(entry.position(), store.entry(shard, entry.index()).position());
-            if (entry.body() instanceof EventBatch eventBatch) {
+            for (EventBatch eventBatch : entry.body().sections()) {
                 long expected = entry.index() <= committed ? entry.index() : 0;
                 for (int i = 0; i < eventBatch.unsequenced().events().size(); i++) {
                     assertEquals(expected, store.findEvent(shard, eventBatch.unsequenced().eventKeys().get(i)));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Applies random writes to a store and to a model, and remembers each state to which a crash may go back. */
 final class Workload {
@@ -143,8 +145,13 @@ final class Workload {
 
     private SealedBatch batches(Model.Shard shard) {
         Map<String, Long> versions = new HashMap<>();
+        return Batches.of(shard.number(), term, shard.last(),
+                Stream.generate(() -> body(shard, versions)).limit(random.nextInt(4) == 0 ? 3 : 1).toList());
+    }
+
+    private EventsBody body(Model.Shard shard, Map<String, Long> versions) {
         List<EventBatch> eventBatches = new ArrayList<>();
-        for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
+        for (int count = random.nextInt(8) == 0 ? 3 : 1; count > 0; count--) {
             String stream = Model.STREAMS.get(random.nextInt(Model.STREAMS.size()));
             long version = versions.computeIfAbsent(stream, _ -> shard.head(stream).version());
             int events = random.nextInt(40) == 0 ? 20 : random.nextInt(1, 3);
@@ -152,7 +159,7 @@ final class Workload {
             eventBatches.add(batches.eventBatch(stream, version + 1, events, bytes / events));
             versions.put(stream, eventBatches.getLast().lastVersion());
         }
-        return Batches.of(shard.number(), term, shard.last(), eventBatches);
+        return EventsBody.of(eventBatches);
     }
 
     private void commit(Model.Shard shard) {

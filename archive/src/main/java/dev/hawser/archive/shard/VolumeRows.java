@@ -7,6 +7,8 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BodyLayout;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
@@ -32,6 +34,7 @@ final class VolumeRows {
     private final List<Row> names = new ArrayList<>();
     private final WireWriter slots = new WireWriter();
     private final WireWriter value = new WireWriter();
+    private final BodyLayout layout = new BodyLayout();
     LogPosition end;
     @Nullable
     Entry control;
@@ -55,33 +58,37 @@ final class VolumeRows {
     private void add(Block block, int entry) {
         follow(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)), block.previous(entry),
                 block.tenantId(entry));
-        long[] words = new long[2 * block.events(entry)];
-        block.copyEventKeys(entry, words, 0);
-        addEvents(block.streamKey(entry), block.firstVersion(entry), block.eventIds(entry), IntStream
-                .range(0, block.events(entry)).mapToObj(at -> new Id128(words[2 * at], words[2 * at + 1])).toList());
-        if (block.firstVersion(entry) == 1) {
-            WireReader named = block.names(entry);
-            named.skipString();
-            addName(block.tenantId(entry), named.bytes());
+        block.lay(entry, layout);
+        for (int section = 0; section < block.sections(entry); section++) {
+            long[] words = new long[2 * block.events(entry, section)];
+            block.copyEventKeys(entry, section, words, 0);
+            addEvents(block.streamKey(entry, section), block.firstVersion(entry, section),
+                    layout.ids(block.bytes(), section),
+                    IntStream.range(0, words.length / 2).mapToObj(at -> new Id128(words[2 * at], words[2 * at + 1]))
+                            .toList());
+            if (block.firstVersion(entry, section) == 1) {
+                addName(block.tenantId(entry), block.stream(entry, section));
+            }
         }
     }
 
     private void add(Entry entry) {
         follow(entry.position(), entry.header().previous(), entry.body().owner());
-        if (entry.body() instanceof EventBatch batch) {
+        for (EventBatch batch : entry.body().sections()) {
             UnsequencedAppend append = batch.unsequenced();
             addEvents(append.streamKey(), batch.firstVersion(),
                     append.eventIds(), append.eventKeys());
             if (batch.firstVersion() == 1) {
-                addName(append.tenantId(), append.stream().getBytes(StandardCharsets.UTF_8));
+                addName(append.tenantId(), append.stream());
             }
-        } else {
+        }
+        if (entry.body() instanceof ControlEntry) {
             control = entry;
         }
     }
 
-    private void addName(Id128 tenantId, byte[] stream) {
-        names.add(new Row(Keys.name(tenantId, stream), new byte[0]));
+    private void addName(Id128 tenantId, String stream) {
+        names.add(new Row(Keys.name(tenantId, stream.getBytes(StandardCharsets.UTF_8)), new byte[0]));
     }
 
     private void follow(LogPosition position, Hash previous, Id128 owner) {

@@ -14,7 +14,6 @@ import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.trust.ProofException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -157,10 +156,7 @@ public final class VerifyCommand extends HawserCommand {
     }
 
     private void printEvents(Entry entry) {
-        EventBatch eventBatch = (EventBatch) entry.body();
-        for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-            printEvent(eventBatch.stored(version, entry.index()));
-        }
+        entry.events().forEach(this::printEvent);
     }
 
     private void printEvent(StoredEvent event) {

@@ -2,7 +2,7 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.engine.archive.Unarchived.Look;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.function.LongSupplier;
@@ -64,7 +64,7 @@ final class Looker implements Supplier<@Nullable Look> {
             Entry entry = store.entry(shard, index);
             if (entry == null) {
                 throw new DamagedException(shard, 0); // The replica has been dropped.
-            } else if (entry.body() instanceof EventBatch first) {
+            } else if (entry.body() instanceof EventsBody first) {
                 return new Look(look.after(), index - 1, first.timeMillis(), Unarchived.Size.noneThrough(index - 1));
             }
         }

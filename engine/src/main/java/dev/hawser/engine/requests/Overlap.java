@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.history.History;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -91,13 +92,11 @@ final class Overlap {
     }
 
     private void compareWith(Entry entry) {
-        if (!(entry.body() instanceof EventBatch eventBatch)) {
-            throw new DamagedException(shard, 0);
-        }
-        int place = eventBatch.unsequenced().eventKeys().indexOf(unsequenced.eventKeys().get(compared));
-        if (place < 0) {
-            throw new DamagedException(shard, 0);
-        }
+        Id128 key = unsequenced.eventKeys().get(compared);
+        EventBatch eventBatch = entry.body().sections().stream()
+                .filter(section -> section.unsequenced().eventKeys().contains(key))
+                .findFirst().orElseThrow(() -> new DamagedException(shard, 0));
+        int place = eventBatch.unsequenced().eventKeys().indexOf(key);
         Event event = unsequenced.events().get(compared);
         long version = eventBatch.firstVersion() + place;
         if (!event.repeats(eventBatch.unsequenced().events().get(place))) {

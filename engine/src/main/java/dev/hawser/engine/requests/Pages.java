@@ -151,11 +151,12 @@ public final class Pages {
             long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
             // Indexes are derived data: what they point at must itself say that it is what was asked for.
             EntryView entry = view(shard, index);
-            if (!entry.tenantId().equals(tenant.id()) || !entry.stream().equals(read.stream()) || !entry.has(version)) {
+            int section = entry.sectionOf(read.stream(), version);
+            if (!entry.tenantId().equals(tenant.id()) || section < 0) {
                 throw new DamagedException(shard, 0);
             }
-            for (; entry.has(version) && events.size() < read.limit(); version += step) {
-                events.add(entry.stored(version));
+            for (; entry.has(section, version) && events.size() < read.limit(); version += step) {
+                events.add(entry.stored(section, version));
                 bytes += 64 + events.getLast().event().size();
                 memory += Footprint.of(events.getLast());
             }
@@ -229,9 +230,12 @@ public final class Pages {
             anchors.add(slot.position().anchor());
             EntryView entry = view(shard.id, through + 1);
             bytes += entry.weight();
-            if (isPartOf(entry, feed, tenant)) {
-                for (long version = entry.firstVersion(); entry.has(version); version++) {
-                    events.add(entry.stored(version));
+            for (int section = 0; section < entry.sections(); section++) {
+                if (!isPartOf(entry, section, feed, tenant)) {
+                    continue;
+                }
+                for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
+                    events.add(entry.stored(section, version));
                     memory += Footprint.of(events.getLast());
                 }
             }
@@ -267,9 +271,9 @@ public final class Pages {
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
-    private boolean isPartOf(EntryView entry, Request.Feed feed, @Nullable Tenant tenant) {
+    private boolean isPartOf(EntryView entry, int section, Request.Feed feed, @Nullable Tenant tenant) {
         return (tenant == null || entry.tenantId().equals(tenant.id()))
-                && loop.directory.belongs(feed.shard(), entry.tenantId(), entry.tenant(), entry.stream())
-                && (feed.stream() == null || feed.stream().equals(entry.stream()));
+                && loop.directory.belongs(feed.shard(), entry.tenantId(), entry.tenant(), entry.stream(section))
+                && (feed.stream() == null || feed.stream().equals(entry.stream(section)));
     }
 }

@@ -11,7 +11,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -262,16 +262,14 @@ public final class Gate {
     private Verified screen(Peer from, Message.Entries entries, boolean costSignature, Shared shared) {
         Block block = entries.block();
         BitSet skipped = entries.skipped();
-        Claim[] claims = new Claim[block.size()];
         Id128[] tenants = new Id128[block.size()];
         for (int entry = 0; entry < block.size(); entry++) {
-            claims[entry] = Claim.of(block, entry);
-            tenants[entry] = claims[entry].tenantId();
+            tenants[entry] = block.tenantId(entry);
         }
         membership.expectTenants(tenants);
         int first = skipped.nextClearBit(0);
         for (int entry = first; entry < block.size(); entry++) {
-            Rejection rejection = skipped.get(entry) ? null : checkEntry(claims[entry], shared);
+            Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
             if (rejection != null) {
                 refuse(from, rejection, costSignature && entry == first);
                 skipped.set(entry);
@@ -280,9 +278,9 @@ public final class Gate {
         return new Verified(from, entries, null, costSignature && !skipped.get(first), shared);
     }
 
-    private @Nullable Rejection checkEntry(Claim claim, Shared shared) {
-        Rejection outsider = shared.check(claim.shard());
-        return outsider != null ? outsider : claim.check(membership, claim.term());
+    private @Nullable Rejection checkEntry(Block block, int entry, Shared shared) {
+        Rejection outsider = shared.check(block.shard(entry));
+        return outsider != null ? outsider : Claim.check(block, entry, membership, block.term(entry));
     }
 
     /** As {@link #checkAppend}. That the entries form one chain of one term is in a run's encoding. */
@@ -297,7 +295,7 @@ public final class Gate {
             return Rejection.MALFORMED;
         }
         for (int entry = 0; entry < run.size(); entry++) {
-            Rejection rejection = Claim.of(run.entries(), entry).check(membership, copy.term());
+            Rejection rejection = Claim.check(run.entries(), entry, membership, copy.term());
             if (rejection != null) {
                 return rejection;
             }
@@ -360,7 +358,7 @@ public final class Gate {
         for (Entry entry : batch.entries()) {
             Rejection rejection = switch (entry.body()) {
                 case ControlEntry control -> checkControl(shard, entry.term(), control);
-                case EventBatch events -> Claim.of(entry, events).check(membership, ledTerm);
+                case EventsBody _ -> Claim.check(entry, membership, ledTerm);
             };
             if (rejection != null) {
                 return rejection;

@@ -53,6 +53,7 @@ public enum Domain {
     PRESENCE("hw3.presence"),
     RECOVERY("hw4.recovery"),
     LOST_DISK("hw4.lost-disk"),
+    SECTIONS("hw4.sections"),
     CHECKED("hw1.checked");
     // @formatter:on
 

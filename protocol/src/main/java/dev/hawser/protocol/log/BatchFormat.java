@@ -10,13 +10,13 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 
 /**
- * How a batch is written and hashed, as docs/reference/formats.md gives it; {@link BatchLayout} reads one. A batch is a
+ * How a batch is written and hashed, as docs/reference/formats.md gives it; {@link BodyLayout} reads one. A batch is a
  * header and its events. Its digest needs only the header and the events' digests, so those can be kept without the events.
  */
 public enum BatchFormat {
     /** Of release 0.1.0: one salt, in the header, and no metadata. Such entries are kept as they are, and never made. */
     V1(1, 0, Domain.EVENT_V1, Domain.BODY_V1),
-    /** Each event has its own salt, and its metadata. */
+    /** Each event has its own salt, its metadata, and from format 4 on it may have a time. */
     V2(2, 2, Domain.EVENT, Domain.BODY);
 
     static final int SALT_BYTES = 16;
@@ -65,9 +65,9 @@ public enum BatchFormat {
 
     private void writeEvent(WireWriter out, Id128 salt, Event event) {
         if (this == V2) {
-            event.write(salt.write(out));
-        } else if (event.hasMetadata()) {
-            throw new IllegalArgumentException("format 1 has no metadata");
+            event.writeWithTime(salt.write(out));
+        } else if (event.hasMetadata() || event.occurredAt() != null) {
+            throw new IllegalArgumentException("format 1 has no metadata, and no times of events");
         } else {
             event.writeWithoutMetadata(out);
         }
@@ -86,10 +86,14 @@ public enum BatchFormat {
 
     /** Of a batch whose header lies from {@code from} to {@code to}. */
     public Hash digest(long firstVersion, long timeMillis, byte[] bytes, int from, int to, List<Hash> eventDigests) {
-        WireWriter out = bodyDomain.begin().number(firstVersion).number(timeMillis).raw(bytes, from, to - from);
+        WireWriter out = beginDigest(firstVersion, timeMillis).raw(bytes, from, to - from);
         for (int event = 0; event < eventDigests.size(); event++) {
             eventDigests.get(event).write(out);
         }
         return Sha256.of(out);
+    }
+
+    WireWriter beginDigest(long firstVersion, long timeMillis) {
+        return bodyDomain.begin().number(firstVersion).number(timeMillis);
     }
 }

@@ -27,72 +27,76 @@ public final class Block {
     static final int SHARD = 1;
     static final int TERM = 2;
     static final int INDEX = 3;
-    static final int FIRST_VERSION = 4;
-    static final int KEYS_END = 5;
-    static final int NAMES_AT = 6;
-    static final int TENANT = 7;
-    static final int STREAM_KEY = 9;
-    static final int PREVIOUS = 11;
-    static final int OWNER_TAG = 15;
-    static final int BODY_DIGEST = 19;
-    static final int WORDS = 23;
+    static final int SECTIONS_END = 4;
+    static final int TENANT_NAME_AT = 5;
+    static final int TENANT = 6;
+    static final int PREVIOUS = 8;
+    static final int OWNER_TAG = 12;
+    static final int BODY_DIGEST = 16;
+    static final int WORDS = 20;
 
     private final Hash cluster;
     private final byte[] bytes;
     private final long[] rows;
     private final long[] hashes;
-    /** Two words for each event, entry after entry. */
-    private final long[] eventKeys;
+    private final SectionRows sections;
+    private final boolean format4;
     /** Made when first asked for, which for a {@link Run} is never. */
     private @Nullable Hash root;
 
-    Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, long[] eventKeys) {
+    Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, SectionRows sections, boolean format4) {
         this.cluster = cluster;
         this.bytes = bytes;
         this.rows = rows;
         this.hashes = hashes;
-        this.eventKeys = eventKeys;
+        this.sections = sections;
+        this.format4 = format4;
     }
 
-    /** Of batches that this node has made, and so hashed already. Others read it only if all are of format 2. */
+    /** Of batches that this node has made, and so hashed already. Others read it only if none is of format 1. */
     public static Block of(Hash cluster, List<Entry> entries) {
         int count = entries.size();
         long[] rows = new long[count * WORDS];
         long[] hashes = new long[count * MerkleTree.WORDS];
-        int events = 0;
+        boolean format4 = false;
         int weight = 0;
         for (Entry entry : entries) {
-            events += ((EventBatch) entry.body()).unsequenced().eventKeys().size();
+            format4 |= entry.body().hasFormat4Events();
             weight += entry.body().weight();
         }
-        long[] keys = new long[2 * events];
+        SectionRows sections = new SectionRows(count);
         WireWriter out = new WireWriter(weight);
-        for (int i = 0, row = 0, key = 0; i < count; i++, row += WORDS) {
+        for (int i = 0, row = 0; i < count; i++, row += WORDS) {
             Entry entry = entries.get(i);
-            EventBatch eventBatch = (EventBatch) entry.body();
-            UnsequencedAppend unsequenced = eventBatch.unsequenced();
+            EventsBody body = (EventsBody) entry.body();
             entry.write(out);
-            for (Id128 eventKey : unsequenced.eventKeys()) {
-                keys[key++] = eventKey.high();
-                keys[key++] = eventKey.low();
-            }
+            rows[row + TENANT_NAME_AT] = addSections(body, out.size(), sections) + 2L * Long.BYTES;
             rows[row + END] = out.size();
             rows[row + SHARD] = entry.shard();
             rows[row + TERM] = entry.term();
             rows[row + INDEX] = entry.index();
-            rows[row + FIRST_VERSION] = eventBatch.firstVersion();
-            rows[row + KEYS_END] = key;
-            rows[row + NAMES_AT] = out.size() - unsequenced.encodedBytes() + BatchLayout.NAMES_AT;
-            rows[row + TENANT] = unsequenced.tenantId().high();
-            rows[row + TENANT + 1] = unsequenced.tenantId().low();
-            rows[row + STREAM_KEY] = unsequenced.streamKey().high();
-            rows[row + STREAM_KEY + 1] = unsequenced.streamKey().low();
+            rows[row + SECTIONS_END] = sections.size();
+            rows[row + TENANT] = body.owner().high();
+            rows[row + TENANT + 1] = body.owner().low();
             entry.header().previous().copyTo(rows, row + PREVIOUS);
             entry.header().ownerTag().copyTo(rows, row + OWNER_TAG);
             entry.header().bodyDigest().copyTo(rows, row + BODY_DIGEST);
             entry.hash().copyTo(hashes, i * MerkleTree.WORDS);
         }
-        return new Block(cluster, out.array(), rows, hashes, keys);
+        return new Block(cluster, out.array(), rows, hashes, sections, format4);
+    }
+
+    /** Of a body whose encoding stops at {@code end}. Returns where its tenant's id is. */
+    private static int addSections(EventsBody body, int end, SectionRows rows) {
+        int tenantAt = end - body.bytesFromTenant();
+        int at = tenantAt + body.sections().get(0).unsequenced().tenantBytes()
+                + (body instanceof Sections ? Sections.LIST_BYTES + Long.BYTES : 0);
+        for (EventBatch section : body.sections()) {
+            rows.add(at, section.firstVersion(), section.unsequenced().streamKey());
+            section.unsequenced().eventKeys().forEach(rows::addEvent);
+            at += section.unsequenced().bytesAfterTenant() + Long.BYTES;
+        }
+        return tenantAt;
     }
 
     /** Copies the entries, and computes every hash from their content. */
@@ -117,7 +121,7 @@ public final class Block {
 
     /** At least the weight of its entries once they are decoded. */
     public int weight() {
-        return encodedBytes() + size() * ENTRY_WEIGHT + keysEnd(size() - 1) / 2 * EVENT_WEIGHT;
+        return encodedBytes() + size() * ENTRY_WEIGHT + sections.events(0, sections.size()) * EVENT_WEIGHT;
     }
 
     /** The statement that the leader seals, and the name by which members ack the block. */
@@ -179,47 +183,58 @@ public final class Block {
                 Hash.at(rows, entry * WORDS + OWNER_TAG), Hash.at(rows, entry * WORDS + BODY_DIGEST));
     }
 
-    public long firstVersion(int entry) {
-        return rows[entry * WORDS + FIRST_VERSION];
+    /** As {@link Body#hasFormat4Events()}, of any of its entries. */
+    public boolean hasFormat4Events() {
+        return format4;
+    }
+
+    /** 1 for a plain append. */
+    public int sections(int entry) {
+        return firstSection(entry + 1) - firstSection(entry);
     }
 
     public int events(int entry) {
-        return (keysEnd(entry) - keysStart(entry)) / 2;
+        return sections.events(firstSection(entry), firstSection(entry + 1));
     }
 
     public Id128 tenantId(int entry) {
         return new Id128(rows[entry * WORDS + TENANT], rows[entry * WORDS + TENANT + 1]);
     }
 
-    public Id128 streamKey(int entry) {
-        return new Id128(rows[entry * WORDS + STREAM_KEY], rows[entry * WORDS + STREAM_KEY + 1]);
+    public String tenant(int entry) {
+        return BodyLayout.readerAt(bytes, (int) rows[entry * WORDS + TENANT_NAME_AT]).string();
     }
 
-    /** Copies the index keys of the entry's event ids: two words each. */
-    public void copyEventKeys(int entry, long[] to, int at) {
-        System.arraycopy(eventKeys, keysStart(entry), to, at, keysEnd(entry) - keysStart(entry));
+    public String stream(int entry, int section) {
+        return BodyLayout.readerAt(bytes, sections.streamAt(firstSection(entry) + section)).string();
     }
 
-    /** The entry's event ids, in UTF-8. */
-    public List<byte[]> eventIds(int entry) {
-        int base = (int) (rows[entry * WORDS + NAMES_AT] - BatchLayout.NAMES_AT);
-        BatchLayout layout = new BatchLayout();
-        layout.read(BatchFormat.V2, new WireReader(ByteBuffer.wrap(bytes, base, end(entry) - base)));
-        return layout.ids(bytes, base);
+    public Id128 streamKey(int entry, int section) {
+        return sections.streamKey(firstSection(entry) + section);
     }
 
-    private int keysStart(int entry) {
-        return entry == 0 ? 0 : keysEnd(entry - 1);
+    public long firstVersion(int entry, int section) {
+        return sections.firstVersion(firstSection(entry) + section);
     }
 
-    private int keysEnd(int entry) {
-        return (int) rows[entry * WORDS + KEYS_END];
+    public int events(int entry, int section) {
+        int at = firstSection(entry) + section;
+        return sections.events(at, at + 1);
     }
 
-    /** A reader at the entry's tenant name, which its stream's name follows. */
-    public WireReader names(int entry) {
-        int at = (int) rows[entry * WORDS + NAMES_AT];
-        return new WireReader(ByteBuffer.wrap(bytes, at, end(entry) - at));
+    /** Copies the index keys of the section's event ids: two words each. */
+    public void copyEventKeys(int entry, int section, long[] to, int at) {
+        sections.copyEventKeys(firstSection(entry) + section, to, at);
+    }
+
+    /** Has the layout walk the entry, for what no row holds. Its offsets then count in {@link #bytes}. */
+    public void lay(int entry, BodyLayout layout) {
+        WireReader in = Entry.skipLink(BodyLayout.readerAt(bytes, start(entry)));
+        layout.read(in.u8(), in);
+    }
+
+    private int firstSection(int entry) {
+        return entry == 0 ? 0 : (int) rows[(entry - 1) * WORDS + SECTIONS_END];
     }
 
     /** Decodes an entry, and hashes it again. */

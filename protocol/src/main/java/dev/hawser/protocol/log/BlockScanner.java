@@ -6,12 +6,9 @@ import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /**
- * Checks and hashes a block's entries where they lie. It takes exactly the encodings of format 2 batches that {@link Entry#read}
+ * Checks and hashes a block's entries where they lie. It takes exactly the encodings of events, from format 2 on, that {@link Entry#read}
  * takes, and gives the same hashes, but keeps nothing of an entry beyond its row.
  */
 final class BlockScanner {
@@ -20,10 +17,9 @@ final class BlockScanner {
     private final WireReader in;
     private final long[] rows;
     private final long[] hashes;
-    private long[] keys;
-    private int keyWords;
-    private final BatchLayout layout = new BatchLayout();
-    private final List<Hash> digests = new ArrayList<>();
+    private final SectionRows sections;
+    private final BodyLayout layout = new BodyLayout();
+    private boolean format4;
 
     BlockScanner(Hash cluster, byte[] bytes, int length, int count) {
         this.cluster = cluster;
@@ -32,7 +28,7 @@ final class BlockScanner {
         WireReader.require(count <= length / Hash.BYTES, "truncated");
         rows = new long[count * Block.WORDS];
         hashes = new long[count * MerkleTree.WORDS];
-        keys = new long[2 * count];
+        sections = new SectionRows(count);
     }
 
     Block scan() {
@@ -40,7 +36,7 @@ final class BlockScanner {
             scan(entry * Block.WORDS).copyTo(hashes, entry * MerkleTree.WORDS);
         }
         WireReader.require(!in.hasMore(), "trailing bytes");
-        return new Block(cluster, bytes, rows, hashes, keys);
+        return new Block(cluster, bytes, rows, hashes, sections, format4);
     }
 
     private Hash scan(int row) {
@@ -49,8 +45,11 @@ final class BlockScanner {
         long index = in.number();
         WireReader.require(term >= 1 && index >= 1, "an entry's term and index count from 1");
         Hash previous = Hash.read(in);
-        WireReader.require(in.u8() == BatchFormat.V2.kind, "a block holds only batches of format 2");
-        Hash bodyDigest = scanBatch(row);
+        int kind = in.u8();
+        WireReader.require(BodyLayout.isBulk(kind), "a block holds only events, from format 2 on");
+        layout.read(kind, in);
+        addSections(row);
+        Hash bodyDigest = layout.digest(bytes);
         Hash ownerTag = Header.ownerTag(layout.tenantId(), index);
         rows[row + Block.END] = in.position();
         rows[row + Block.SHARD] = shard;
@@ -62,31 +61,18 @@ final class BlockScanner {
         return new Header(shard, term, index, previous, ownerTag, bodyDigest).hash(cluster);
     }
 
-    private Hash scanBatch(int row) {
-        long firstVersion = in.number();
-        long timeMillis = in.number();
-        int base = in.position();
-        layout.read(BatchFormat.V2, in);
-        int events = layout.events();
-        EventBatch.requireVersions(firstVersion, events);
-        if (keyWords + 2 * events > keys.length) {
-            keys = Arrays.copyOf(keys, 2 * (keyWords + 2 * events));
+    private void addSections(int row) {
+        for (int section = 0; section < layout.sections(); section++) {
+            Id128 streamKey = layout.streamKey(bytes, section);
+            sections.add(layout.streamAt(section), layout.firstVersion(section), streamKey);
+            for (int event = layout.firstEvent(section); event < layout.endEvent(section); event++) {
+                sections.addEvent(layout.eventKey(bytes, streamKey, event));
+            }
         }
-        Id128 streamKey = layout.streamKey(bytes, base);
-        digests.clear();
-        for (int event = 0; event < events; event++) {
-            Id128 key = layout.eventKey(bytes, base, streamKey, event);
-            keys[keyWords++] = key.high();
-            keys[keyWords++] = key.low();
-            digests.add(layout.eventDigest(bytes, base, event));
-        }
-        rows[row + Block.NAMES_AT] = base + BatchLayout.NAMES_AT;
-        rows[row + Block.FIRST_VERSION] = firstVersion;
-        rows[row + Block.KEYS_END] = keyWords;
+        format4 |= layout.hasFormat4Events();
+        rows[row + Block.TENANT_NAME_AT] = layout.tenantNameAt();
+        rows[row + Block.SECTIONS_END] = sections.size();
         rows[row + Block.TENANT] = layout.tenantId().high();
         rows[row + Block.TENANT + 1] = layout.tenantId().low();
-        rows[row + Block.STREAM_KEY] = streamKey.high();
-        rows[row + Block.STREAM_KEY + 1] = streamKey.low();
-        return BatchFormat.V2.digest(firstVersion, timeMillis, bytes, base, base + layout.headerEnd(), digests);
     }
 }

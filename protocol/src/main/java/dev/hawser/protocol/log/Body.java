@@ -4,9 +4,10 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 
 /** What an entry holds: a tenant's events, or a statement about the shard itself. */
-public sealed interface Body permits EventBatch, ControlEntry {
+public sealed interface Body permits EventsBody, ControlEntry {
     Hash digest();
 
     /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
@@ -17,8 +18,31 @@ public sealed interface Body permits EventBatch, ControlEntry {
 
     void write(WireWriter out);
 
+    /** Its events, stream by stream: one section for a plain append, and none for a control entry. A stream may recur. */
+    default List<EventBatch> sections() {
+        return List.of();
+    }
+
+    default int eventCount() {
+        int events = 0;
+        for (EventBatch section : sections()) {
+            events += section.unsequenced().eventKeys().size();
+        }
+        return events;
+    }
+
+    /** Whether it has several sections or an event with a time, which no release before format 4 can read. */
+    default boolean hasFormat4Events() {
+        return false;
+    }
+
     static Body read(WireReader in) {
         int kind = in.u8();
-        return ControlEntry.isKind(kind) ? ControlEntry.read(kind, in) : EventBatch.read(BatchFormat.ofKind(kind), in);
+        if (ControlEntry.isKind(kind)) {
+            return ControlEntry.read(kind, in);
+        }
+        BodyLayout layout = new BodyLayout();
+        layout.read(kind, in);
+        return layout.body(in);
     }
 }

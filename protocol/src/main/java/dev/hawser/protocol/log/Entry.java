@@ -1,10 +1,13 @@
 package dev.hawser.protocol.log;
 
+import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** One entry of a shard's log. Its hash is never sent or taken on trust: it is computed from the content, here. */
 public final class Entry {
@@ -44,6 +47,14 @@ public final class Entry {
 
     public Hash hash() {
         return position.hash();
+    }
+
+    /** All its events, section by section, as a client sees them. */
+    public List<StoredEvent> events() {
+        return body.sections().stream()
+                .flatMap(section -> LongStream.rangeClosed(section.firstVersion(), section.lastVersion())
+                        .mapToObj(version -> section.stored(version, index())))
+                .toList();
     }
 
     public boolean follows(LogPosition before) {

@@ -15,15 +15,10 @@ import java.util.Arrays;
  */
 public final class EntryView {
     private final byte[] bytes;
-    private final BatchLayout layout = new BatchLayout();
+    private final BodyLayout layout = new BodyLayout();
     private final LogPosition position;
-    // A control entry leaves these as they are: it has no owner and no events.
-    private long firstVersion = 1;
-    private long timeMillis;
-    private int base;
-    private String tenant = "";
-    private String stream = "";
-    private int weight;
+    private final String tenant;
+    private final String[] streams;
 
     /** Throws {@link dev.hawser.wire.MalformedException} unless the first {@code length} bytes begin with an entry. */
     public EntryView(Hash cluster, byte[] bytes, int length) {
@@ -34,28 +29,19 @@ public final class EntryView {
         long index = in.number();
         Hash previous = Hash.read(in);
         int kind = in.u8();
-        Hash digest = ControlEntry.isKind(kind)
-                ? ControlEntry.read(kind, in).digest()
-                : readBatch(BatchFormat.ofKind(kind), in);
-        position = new Header(shard, term, index, previous, Header.ownerTag(tenantId(), index), digest)
+        Hash digest;
+        if (ControlEntry.isKind(kind)) {
+            digest = ControlEntry.read(kind, in).digest();
+            tenant = "";
+        } else {
+            layout.read(kind, in);
+            digest = layout.digest(bytes);
+            tenant = layout.tenant(bytes);
+        }
+        streams = new String[layout.sections()];
+        Arrays.setAll(streams, section -> layout.stream(bytes, section));
+        position = new Header(shard, term, index, previous, Header.ownerTag(layout.tenantId(), index), digest)
                 .position(cluster);
-    }
-
-    private Hash readBatch(BatchFormat format, WireReader in) {
-        firstVersion = in.number();
-        timeMillis = in.number();
-        base = in.position();
-        layout.read(format, in);
-        weight = UnsequencedAppend.weight(in.position() - base, layout.events());
-
-        WireReader names = new WireReader(bytes);
-        names.skip(base + (int) BatchLayout.NAMES_AT);
-        tenant = names.string();
-        stream = names.string();
-
-        Hash[] digests = new Hash[layout.events()];
-        Arrays.setAll(digests, event -> layout.eventDigest(bytes, base, event));
-        return format.digest(firstVersion, timeMillis, bytes, base, base + layout.headerEnd(), Arrays.asList(digests));
     }
 
     public LogPosition position() {
@@ -70,31 +56,52 @@ public final class EntryView {
         return tenant;
     }
 
-    public String stream() {
-        return stream;
+    /** 1 for a plain append, and 0 for a control entry. */
+    public int sections() {
+        return streams.length;
+    }
+
+    /** As {@link EventsBody#atomic()}. */
+    public boolean atomic() {
+        return layout.atomic();
+    }
+
+    public String stream(int section) {
+        return streams[section];
     }
 
     /** 0 for a control entry. */
     public long timeMillis() {
-        return timeMillis;
+        return layout.timeMillis();
     }
 
-    public long firstVersion() {
-        return firstVersion;
+    public long firstVersion(int section) {
+        return layout.firstVersion(section);
     }
 
-    public boolean has(long version) {
-        return version >= firstVersion && version - firstVersion < layout.events();
+    public boolean has(int section, long version) {
+        return version >= firstVersion(section)
+                && version - firstVersion(section) < layout.endEvent(section) - layout.firstEvent(section);
+    }
+
+    /** The section that has this version of the stream, or -1. */
+    public int sectionOf(String stream, long version) {
+        for (int section = 0; section < streams.length; section++) {
+            if (has(section, version) && streams[section].equals(stream)) {
+                return section;
+            }
+        }
+        return -1;
     }
 
     /** As {@link Body#weight()}. */
     public int weight() {
-        return weight;
+        return layout.weight();
     }
 
     /** An event that it {@link #has}, as a client sees it. */
-    public StoredEvent stored(long version) {
-        return new StoredEvent(tenant, stream, version, position.index(), timeMillis,
-                layout.event(bytes, base, (int) (version - firstVersion)));
+    public StoredEvent stored(int section, long version) {
+        return new StoredEvent(tenant, streams[section], version, position.index(), timeMillis(),
+                layout.event(bytes, layout.firstEvent(section) + (int) (version - firstVersion(section))));
     }
 }

@@ -3,11 +3,11 @@ package dev.hawser.protocol.log;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 
-/** One append: events of one stream, with consecutive versions from {@code firstVersion}. */
-public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend unsequenced) implements Body {
+/** A plain append, or one of an entry's {@link Sections}: events of one stream, with consecutive versions from {@code firstVersion}. */
+public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend unsequenced) implements EventsBody {
     public long lastVersion() {
         return firstVersion + unsequenced.eventKeys().size() - 1;
     }
@@ -38,13 +38,23 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
         unsequenced.write(out.u8(unsequenced.format().kind).number(firstVersion).number(timeMillis));
     }
 
-    static EventBatch read(BatchFormat format, WireReader in) {
-        EventBatch eventBatch = new EventBatch(in.number(), in.number(), UnsequencedAppend.read(format, in));
-        requireVersions(eventBatch.firstVersion, eventBatch.unsequenced.eventKeys().size());
-        return eventBatch;
+    @Override
+    public boolean atomic() {
+        return true;
     }
 
-    static void requireVersions(long firstVersion, int events) {
-        WireReader.require(firstVersion >= 1 && firstVersion + events - 1 < WireReader.MAX_NUMBER, "bad version");
+    @Override
+    public List<EventBatch> sections() {
+        return List.of(this);
+    }
+
+    @Override
+    public boolean hasFormat4Events() {
+        return unsequenced.hasTimes();
+    }
+
+    @Override
+    public int bytesFromTenant() {
+        return unsequenced.tenantBytes() + unsequenced.bytesAfterTenant();
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * History in bulk: a {@link SealedBatch} of format 2 events as flat bytes. The chain extends the seal on its last
+ * History in bulk: a {@link SealedBatch} of events, from format 2 on, as flat bytes. The chain extends the seal on its last
  * entry to the others, so their own seals are neither sent nor kept.
  *
  * <p>It is encoded as headers, the seal, and then bodies. A header is the hash of the entry before and the length of
@@ -34,7 +34,7 @@ public final class Run implements Stretch {
     /** Gathers a chain of stored entries, which the caller has checked. It neither decodes nor hashes them. */
     public static final class Builder {
         private final WireWriter encodings;
-        private final BatchLayout layout = new BatchLayout();
+        private final BodyLayout layout = new BodyLayout();
         private final int[] bounds = new int[2 * MAX_ENTRIES];
         private int count;
         private int weight = SealedBatch.OVERHEAD_WEIGHT;
@@ -47,12 +47,11 @@ public final class Run implements Stretch {
         public int add(ByteBuffer stored) {
             WireReader in = Entry.skipLink(new WireReader(stored));
             int bodyAt = in.position();
-            if (in.u8() != BatchFormat.V2.kind) {
+            int kind = in.u8();
+            if (!BodyLayout.isBulk(kind)) {
                 return 0;
             }
-            in.number(); // the first version
-            in.number(); // the time
-            layout.read(BatchFormat.V2, in);
+            layout.read(kind, in);
             int length = in.position();
             if (length + layout.events() * Block.EVENT_WEIGHT > MAX_ENTRY_WEIGHT) {
                 return 0;
@@ -92,12 +91,12 @@ public final class Run implements Stretch {
         this.seal = seal;
     }
 
-    /** Of batches of format 2 that form a chain. */
+    /** Of entries of a block's kinds that form a chain. */
     public static Run of(Hash cluster, SealedBatch batch) {
         Block entries = Block.of(cluster, batch.entries());
         int[] bounds = new int[2 * entries.size()];
         for (int entry = 0; entry < entries.size(); entry++) {
-            bounds[2 * entry] = Entry.skipLink(reader(entries.bytes(), entries.start(entry))).position();
+            bounds[2 * entry] = Entry.skipLink(BodyLayout.readerAt(entries.bytes(), entries.start(entry))).position();
             bounds[2 * entry + 1] = entries.end(entry);
         }
         return checked(cluster, entries, bounds, batch.seal());
@@ -154,10 +153,6 @@ public final class Run implements Stretch {
                 seal);
     }
 
-    private static WireReader reader(byte[] bytes, int at) {
-        return new WireReader(ByteBuffer.wrap(bytes).position(at));
-    }
-
     /** With what hashing them finds. Their root means nothing. */
     public Block entries() {
         if (entries == null) {
@@ -184,7 +179,7 @@ public final class Run implements Stretch {
     }
 
     public int shard() {
-        return Shards.read(reader(bytes, 0));
+        return Shards.read(BodyLayout.readerAt(bytes, 0));
     }
 
     @Override
@@ -208,14 +203,16 @@ public final class Run implements Stretch {
 
     @Override
     public long timeMillis() {
-        WireReader in = reader(bytes, bounds[bounds.length - 2] + 1);
-        in.number(); // the first version
+        WireReader in = BodyLayout.readerAt(bytes, bounds[bounds.length - 2]);
+        if (in.u8() != Sections.KIND) {
+            in.number(); // the first version
+        }
         return in.number();
     }
 
     /** Decodes the entries. */
     public SealedBatch batch() {
-        WireReader in = reader(bytes, 0);
+        WireReader in = BodyLayout.readerAt(bytes, 0);
         return new SealedBatch(Stream.generate(() -> Entry.read(cluster, in)).limit(size()).toList(), seal);
     }
 }

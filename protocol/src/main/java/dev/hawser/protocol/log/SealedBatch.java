@@ -64,7 +64,7 @@ public record SealedBatch(List<Entry> entries, Seal seal) implements Stretch {
 
     @Override
     public long timeMillis() {
-        return last().body() instanceof EventBatch eventBatch ? eventBatch.timeMillis() : 0;
+        return last().body() instanceof EventsBody events ? events.timeMillis() : 0;
     }
 
     @Override

@@ -26,7 +26,9 @@ public final class UnsequencedAppend {
 
     private final BatchFormat format;
     private final byte[] encoded;
+    private final int streamAt;
     private final int headerEnd;
+    private final boolean timed;
     private final int weight;
     private final Id128 tenantId;
     private final String tenant;
@@ -51,14 +53,13 @@ public final class UnsequencedAppend {
         this(format, format.encode(tenantId, tenant, stream, events));
     }
 
-    private UnsequencedAppend(BatchFormat format, byte[] encoded) {
-        this(format, encoded, BatchLayout.of(format, encoded));
-    }
-
-    private UnsequencedAppend(BatchFormat format, byte[] encoded, BatchLayout layout) {
+    UnsequencedAppend(BatchFormat format, byte[] encoded) {
+        BodyLayout layout = BodyLayout.of(format, encoded);
         this.format = format;
         this.encoded = encoded;
-        headerEnd = layout.headerEnd();
+        streamAt = layout.streamAt(0);
+        headerEnd = layout.headerEnd(0);
+        timed = layout.hasFormat4Events();
         WireReader in = new WireReader(encoded);
         tenantId = Id128.read(in);
         tenant = in.string();
@@ -67,8 +68,8 @@ public final class UnsequencedAppend {
         Hash[] digests = new Hash[layout.events()];
         Id128[] keys = new Id128[digests.length];
         for (int i = 0; i < digests.length; i++) {
-            keys[i] = layout.eventKey(encoded, 0, streamKey, i);
-            digests[i] = layout.eventDigest(encoded, 0, i);
+            keys[i] = layout.eventKey(encoded, streamKey, i);
+            digests[i] = layout.eventDigest(encoded, i);
         }
         eventDigests = List.of(digests);
         eventKeys = List.of(keys);
@@ -92,13 +93,6 @@ public final class UnsequencedAppend {
         return salted;
     }
 
-    static UnsequencedAppend read(BatchFormat format, WireReader in) {
-        int start = in.position();
-        BatchLayout layout = new BatchLayout();
-        layout.read(format, in);
-        return new UnsequencedAppend(format, in.copySince(start), layout);
-    }
-
     /** The same append without the events before {@code first}. */
     public UnsequencedAppend from(int first) {
         return new UnsequencedAppend(format, tenantId, tenant, stream, salted().subList(first, eventKeys.size()));
@@ -108,8 +102,26 @@ public final class UnsequencedAppend {
         out.raw(encoded);
     }
 
-    int encodedBytes() {
-        return encoded.length;
+    /** The tenant's id and name. */
+    void writeTenant(WireWriter out) {
+        out.raw(encoded, 0, streamAt);
+    }
+
+    void writeAfterTenant(WireWriter out) {
+        out.raw(encoded, streamAt, bytesAfterTenant());
+    }
+
+    int tenantBytes() {
+        return streamAt;
+    }
+
+    int bytesAfterTenant() {
+        return encoded.length - streamAt;
+    }
+
+    /** Whether one of its events has a time of its own. */
+    public boolean hasTimes() {
+        return timed;
     }
 
     Hash digest(long firstVersion, long timeMillis) {
@@ -118,11 +130,11 @@ public final class UnsequencedAppend {
 
     /** A stream's key in the index. */
     public static Id128 streamKey(Id128 tenantId, String stream) {
-        return BatchLayout.finishKey(BatchLayout.beginStreamKey(tenantId).string(stream));
+        return BodyLayout.finishKey(BodyLayout.beginStreamKey(tenantId).string(stream));
     }
 
     public static Id128 eventKey(Id128 streamKey, String eventId) {
-        return BatchLayout.finishKey(BatchLayout.beginEventKey(streamKey).string(eventId));
+        return BodyLayout.finishKey(BodyLayout.beginEventKey(streamKey).string(eventId));
     }
 
     public BatchFormat format() {
@@ -144,9 +156,9 @@ public final class UnsequencedAppend {
     public List<Event> events() {
         List<Event> decoded = events;
         if (decoded == null) {
-            BatchLayout layout = BatchLayout.of(format, encoded);
+            BodyLayout layout = BodyLayout.of(format, encoded);
             Event[] read = new Event[layout.events()];
-            Arrays.setAll(read, i -> layout.event(encoded, 0, i));
+            Arrays.setAll(read, i -> layout.event(encoded, i));
             decoded = List.of(read);
             events = decoded;
         }
@@ -154,14 +166,14 @@ public final class UnsequencedAppend {
     }
 
     public List<SaltedEvent> salted() {
-        BatchLayout layout = BatchLayout.of(format, encoded);
+        BodyLayout layout = BodyLayout.of(format, encoded);
         return IntStream.range(0, layout.events())
                 .mapToObj(i -> new SaltedEvent(layout.salt(encoded, i), events().get(i))).toList();
     }
 
     /** In UTF-8, without decoding the events. */
     public List<byte[]> eventIds() {
-        return BatchLayout.of(format, encoded).ids(encoded, 0);
+        return BodyLayout.of(format, encoded).ids(encoded, 0);
     }
 
     public List<Hash> eventDigests() {

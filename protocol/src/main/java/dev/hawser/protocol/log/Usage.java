@@ -14,9 +14,12 @@ public record Usage(long events, long bytes) {
     /** The tenant's part of one entry. */
     public static Usage of(EntryView entry, Id128 tenant) {
         Usage usage = NONE;
-        if (entry.tenantId().equals(tenant) && !entry.stream().startsWith(Limits.RESERVED_PREFIX)) {
-            for (long version = entry.firstVersion(); entry.has(version); version++) {
-                usage = usage.plus(new Usage(1, entry.stored(version).event().size()));
+        for (int section = 0; section < entry.sections() && entry.tenantId().equals(tenant); section++) {
+            if (entry.stream(section).startsWith(Limits.RESERVED_PREFIX)) {
+                continue;
+            }
+            for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
+                usage = usage.plus(new Usage(1, entry.stored(section, version).event().size()));
             }
         }
         return usage;

@@ -12,6 +12,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +51,11 @@ class BlockScannerTest {
     @Example
     void theyAgreeOnEveryChangeOfOneByteAndEveryPrefix() {
         byte[] bytes = encode(List.of(plain(2)));
+        assertAgreeOnChanges(bytes);
+        assertAgreeOnChanges(encode(List.of(sectioned(2, 1))));
+    }
+
+    private static void assertAgreeOnChanges(byte[] bytes) {
         int taken = 0;
         for (int at = 0; at < bytes.length; at++) {
             assertFalse(agree(Arrays.copyOf(bytes, at), 1));
@@ -60,6 +66,15 @@ class BlockScannerTest {
             }
         }
         assertTrue(taken > bytes.length && taken < bytes.length * 256, "both outcomes occur");
+    }
+
+    @Example
+    void theyAgreeAtTheLimitsOfSections() {
+        assertFalse(agree(encode(List.of(sectioned(1, 1))), 1));
+        assertFalse(agree(encode(List.of(sectioned(2, 0))), 1));
+        assertTrue(agree(encode(List.of(sectioned(2, 1), sectioned(Limits.APPEND_STREAMS, 10), plain(1))), 3));
+        assertFalse(agree(encode(List.of(sectioned(Limits.APPEND_STREAMS + 1, 1))), 1));
+        assertFalse(agree(encode(List.of(sectioned(7, 143))), 1));
     }
 
     @Example
@@ -76,8 +91,8 @@ class BlockScannerTest {
         List<Entry> entries = orNull(bytes, in -> Stream.generate(() -> Entry.read(CLUSTER, in)).limit(count).toList());
         Block block = orNull(new WireWriter().number(count).bytes(bytes).toBytes(), in -> Block.read(CLUSTER, in));
         boolean valid = entries != null && count >= 1 && count <= Block.MAX_ENTRIES
-                && entries.stream().allMatch(entry -> entry.body() instanceof EventBatch batch
-                        && batch.unsequenced().format() == BatchFormat.V2);
+                && entries.stream().allMatch(entry -> entry.body() instanceof EventsBody body
+                        && body.sections().get(0).unsequenced().format() == BatchFormat.V2);
         assertEquals(valid, block != null);
         if (valid) {
             assertDescribes(entries, block);
@@ -98,25 +113,42 @@ class BlockScannerTest {
         assertTrue(block.weight() >= entries.stream().mapToInt(entry -> entry.body().weight()).sum());
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
-            EventBatch batch = (EventBatch) entry.body();
-            UnsequencedAppend append = batch.unsequenced();
+            List<EventBatch> sections = entry.body().sections();
             long[] digests = new long[3 * MerkleTree.WORDS];
             block.copyDigests(i, digests);
-            long[] keys = new long[2 * block.events(i)];
-            block.copyEventKeys(i, keys, 0);
-            WireReader names = block.names(i);
 
             assertEquals(entry.header(), new Header(block.shard(i), block.term(i), block.index(i), block.previous(i),
                     Hash.at(digests, MerkleTree.WORDS), Hash.at(digests, 2 * MerkleTree.WORDS)));
             assertEquals(List.of(entry.header().previous(), entry.hash(), entry.hash()),
                     List.of(Hash.at(digests, 0), block.hash(i), block.entry(i).hash()));
-            assertEquals(batch.firstVersion(), block.firstVersion(i));
-            assertEquals(List.of(append.tenantId(), append.streamKey()),
-                    List.of(block.tenantId(i), block.streamKey(i)));
-            assertEquals(List.of(append.tenant(), append.stream()), List.of(names.string(), names.string()));
-            assertEquals(append.eventKeys(), IntStream.range(0, block.events(i))
-                    .mapToObj(event -> new Id128(keys[2 * event], keys[2 * event + 1])).toList());
+            assertEquals(List.of(sections.size(), entry.events().size()), List.of(block.sections(i), block.events(i)));
+            assertEquals(entry.events(), block.entry(i).events());
+            for (int section = 0; section < sections.size(); section++) {
+                assertDescribes(sections.get(section), block, i, section);
+            }
         }
+        assertEquals(entries.stream().anyMatch(entry -> entry.body().hasFormat4Events()), block.hasFormat4Events());
+    }
+
+    private static void assertDescribes(EventBatch batch, Block block, int entry, int section) {
+        UnsequencedAppend append = batch.unsequenced();
+        long[] keys = new long[2 * block.events(entry, section)];
+        block.copyEventKeys(entry, section, keys, 0);
+
+        assertEquals(
+                List.of(batch.firstVersion(), append.tenantId(), append.streamKey(), append.tenant(), append.stream()),
+                List.of(block.firstVersion(entry, section), block.tenantId(entry), block.streamKey(entry, section),
+                        block.tenant(entry), block.stream(entry, section)));
+        assertEquals(append.eventKeys(), IntStream.range(0, keys.length / 2)
+                .mapToObj(event -> new Id128(keys[2 * event], keys[2 * event + 1])).toList());
+    }
+
+    private static Entry sectioned(int sections, int eventsEach) {
+        Event event = Event.json("id", "", "1").withOccurredAt(Instant.parse("9999-12-31T23:59:59.999999999Z"));
+        return new Entry(CLUSTER, 0, 1, 1, Hash.ZERO,
+                new Sections(true, Collections.nCopies(sections, new EventBatch(1, 0,
+                        new UnsequencedAppend(new Id128(1, 2), "t", "s", new Id128(3, 4),
+                                Collections.nCopies(eventsEach, event))))));
     }
 
     private static Entry plain(int events) {
@@ -126,16 +158,28 @@ class BlockScannerTest {
 
     private static Entry entry(SplittableRandom random, int count) {
         BatchFormat format = random.nextInt(16) == 0 ? BatchFormat.V1 : BatchFormat.V2;
+        Id128 tenantId = Id128.random(random);
+        String tenant = name(random);
+        long time = number(random);
+        List<EventBatch> sections = Stream.generate(() -> new EventBatch(number(random), time,
+                new UnsequencedAppend(format, tenantId, tenant, name(random), events(random, format, count))))
+                .limit(format == BatchFormat.V1 ? 1 : random.nextInt(1, 4)).toList();
+        return new Entry(CLUSTER, random.nextInt(-1, 300), number(random), number(random),
+                new Hash(random.nextLong(), 1, 2, random.nextLong()),
+                sections.size() == 1 ? sections.get(0) : new Sections(random.nextBoolean(), sections));
+    }
+
+    private static List<SaltedEvent> events(SplittableRandom random, BatchFormat format, int count) {
         Id128 salt = Id128.random(random);
-        List<SaltedEvent> salted = Stream.generate(() -> {
+        return Stream.generate(() -> {
             byte[] data = new byte[random.nextInt(random.nextBoolean() ? 3 : 200)];
             random.nextBytes(data);
             return new SaltedEvent(format == BatchFormat.V1 ? salt : Id128.random(random),
-                    Event.binary(name(random), name(random), data));
+                    Event.binary(name(random), name(random), data)
+                            .withOccurredAt(format == BatchFormat.V1 || random.nextBoolean()
+                                    ? null
+                                    : Instant.ofEpochSecond(random.nextInt(), random.nextInt(1_000_000_000))));
         }).limit(count).toList();
-        return new Entry(CLUSTER, random.nextInt(-1, 300), number(random), number(random),
-                new Hash(random.nextLong(), 1, 2, random.nextLong()), new EventBatch(number(random), number(random),
-                        new UnsequencedAppend(format, Id128.random(random), name(random), name(random), salted)));
     }
 
     private static String name(SplittableRandom random) {

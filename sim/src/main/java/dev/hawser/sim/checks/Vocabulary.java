@@ -47,7 +47,9 @@ final class Vocabulary {
         if (value instanceof Collection<?> items) {
             return items.stream().map(this::firstUnknown).filter(Objects::nonNull).findFirst().orElse(null);
         } else if (value instanceof Entry entry) {
-            return firstUnknown(List.of(entry.header(), entry.body()));
+            return entry.body().hasFormat4Events()
+                    ? "events of format 4"
+                    : firstUnknown(List.of(entry.header(), entry.body()));
         } else if (value == null || !value.getClass().getName().startsWith("dev.hawser.")) {
             return null;
         }

@@ -9,13 +9,14 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Short descriptions, for traces and violations. */
@@ -28,9 +29,10 @@ public final class Words {
 
     public static String of(Entry entry) {
         return "s" + entry.shard() + " " + of(entry.position()) + " " + switch (entry.body()) {
-            case EventBatch eventBatch -> eventBatch.unsequenced().tenant() + "/" + eventBatch.unsequenced().stream()
-                    + " v" + eventBatch.firstVersion()
-                    + " " + ids(eventBatch.unsequenced().events());
+            case EventsBody events -> events.sections().stream()
+                    .map(section -> section.unsequenced().tenant() + "/" + section.unsequenced().stream()
+                            + " v" + section.firstVersion() + " " + ids(section.unsequenced().events()))
+                    .collect(Collectors.joining(" and "));
             case ControlEntry controlEntry ->
                 of(controlEntry.configuration()) + " directory " + controlEntry.directoryVersion();
         };

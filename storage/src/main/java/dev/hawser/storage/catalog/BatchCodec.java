@@ -8,7 +8,7 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.index.BatchSummary;
@@ -44,8 +44,8 @@ public final class BatchCodec {
 
         /** Whether it is a {@link Run}. Leaders made batches of several entries only in format 1. */
         public boolean isCopied() {
-            return entries.size() > 1 && entries.getFirst().body() instanceof EventBatch first
-                    && first.unsequenced().format() == BatchFormat.V2;
+            return entries.size() > 1 && entries.getFirst().body() instanceof EventsBody first
+                    && first.sections().getFirst().unsequenced().format() == BatchFormat.V2;
         }
     }
 

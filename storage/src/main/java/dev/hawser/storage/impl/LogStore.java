@@ -114,12 +114,21 @@ public final class LogStore implements Store {
 
     @Override
     public void append(SealedBatch batch) {
+        needFormat4If(batch.entries().stream().anyMatch(entry -> entry.body().hasFormat4Events()));
         recordWriter.append(batch);
     }
 
     @Override
     public void append(Block block, BitSet entries, BlockSeal seal) {
+        needFormat4If(block.hasFormat4Events());
         recordWriter.append(block, entries, seal);
+    }
+
+    /** An earlier release must refuse the folder, since it would take such an entry for damage. */
+    private void needFormat4If(boolean needed) {
+        if (needed) {
+            log.needNewestFormat();
+        }
     }
 
     @Override
@@ -129,6 +138,7 @@ public final class LogStore implements Store {
 
     @Override
     public void append(Run run) {
+        needFormat4If(run.entries().hasFormat4Events());
         recordWriter.append(run);
     }
 

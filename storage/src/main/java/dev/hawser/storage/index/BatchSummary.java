@@ -7,6 +7,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -18,99 +19,119 @@ import java.util.stream.LongStream;
 /**
  * All that the index will need of a run, kept until it commits: about 110 bytes an entry, and no payload.
  *
- * @param words for each entry its location, stream key, first version and event count; then every event's key. Of a
+ * @param words for each entry its location, stream key, first version and event count; then every event's key. An entry of
+ *     several sections has their number, negated, for its version, and those four words stand before each section's keys. Of a
  *     spilled run, only its last entry's location.
  * @param names the {@link NameRows} of the streams that begin in it
  */
 public record BatchSummary(long firstIndex, int entries, long[] words, long[] names) {
-    static final int STREAM_AT = Location.WORDS;
-    static final int VERSION_AT = STREAM_AT + 2;
-    static final int EVENTS_AT = VERSION_AT + 1;
-    static final int ENTRY_WORDS = EVENTS_AT + 1;
+    // The words that describe a section.
+    static final int STREAM_AT = 0;
+    static final int VERSION_AT = 2;
+    static final int EVENTS_AT = 3;
+    static final int SECTION_WORDS = 4;
+    static final int ENTRY_WORDS = Location.WORDS + SECTION_WORDS;
 
-    /** {@code offsets} says where each entry starts in the record. */
-    public static BatchSummary of(List<Entry> entries, Log.Place record, int[] offsets) {
-        int events = 0;
-        for (Entry entry : entries) {
-            events += entry.body() instanceof EventBatch eventBatch ? eventBatch.unsequenced().eventKeys().size() : 0;
-        }
-        int keyAt = entries.size() * ENTRY_WORDS;
-        long[] words = new long[keyAt + 2 * events];
+    /** Takes each entry and then its sections, in order. */
+    private static final class Builder {
+        final long[] words;
         long[] names = NameRows.NONE;
-        for (int i = 0; i < entries.size(); i++) {
-            Entry entry = entries.get(i);
-            int at = i * ENTRY_WORDS;
-            new Location(entry.position(), entry.body().owner().high(), record.address(), offsets[i],
-                    (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]).write(words, at);
-            if (entry.body() instanceof EventBatch eventBatch) {
-                words[at + STREAM_AT] = eventBatch.unsequenced().streamKey().high();
-                words[at + STREAM_AT + 1] = eventBatch.unsequenced().streamKey().low();
-                words[at + VERSION_AT] = eventBatch.firstVersion();
-                words[at + EVENTS_AT] = eventBatch.unsequenced().eventKeys().size();
-                if (eventBatch.firstVersion() == 1) {
-                    names = withName(names, eventBatch.owner(), eventBatch.unsequenced().stream());
-                }
-                for (Id128 key : eventBatch.unsequenced().eventKeys()) {
-                    words[keyAt++] = key.high();
-                    words[keyAt++] = key.low();
+        private int entryEnd;
+        private int keyAt;
+
+        Builder(int entries, int keyWords) {
+            keyAt = entries * ENTRY_WORDS;
+            words = new long[keyAt + keyWords];
+        }
+
+        void entry(Location location, int sections) {
+            location.write(words, entryEnd);
+            entryEnd += ENTRY_WORDS;
+            words[entryEnd - SECTION_WORDS + VERSION_AT] = sections > 1 ? -sections : 0;
+        }
+
+        /** Returns where its events' keys go. */
+        int section(Id128 stream, long firstVersion, int events) {
+            int at = entryEnd - SECTION_WORDS;
+            if (words[at + VERSION_AT] < 0) {
+                at = keyAt;
+                keyAt += SECTION_WORDS;
+            }
+            words[at + STREAM_AT] = stream.high();
+            words[at + STREAM_AT + 1] = stream.low();
+            words[at + VERSION_AT] = firstVersion;
+            words[at + EVENTS_AT] = events;
+            keyAt += 2 * events;
+            return keyAt - 2 * events;
+        }
+
+        void name(Id128 tenantId, String stream) {
+            long[] added = NameRows.of(tenantId, stream);
+            names = Arrays.copyOf(names, names.length + added.length);
+            System.arraycopy(added, 0, names, names.length - added.length, added.length);
+        }
+
+        void add(Block block, int entry, long address, int offset, int length) {
+            entry(new Location(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
+                    block.tenantId(entry).high(), address, offset, length), block.sections(entry));
+            for (int section = 0; section < block.sections(entry); section++) {
+                long version = block.firstVersion(entry, section);
+                block.copyEventKeys(entry, section, words,
+                        section(block.streamKey(entry, section), version, block.events(entry, section)));
+                if (version == 1) {
+                    name(block.tenantId(entry), block.stream(entry, section));
                 }
             }
         }
-        return new BatchSummary(entries.getFirst().index(), entries.size(), words, names);
+    }
+
+    private static int keyWords(int sections, int events) {
+        return (sections > 1 ? sections * SECTION_WORDS : 0) + 2 * events;
+    }
+
+    /** {@code offsets} says where each entry starts in the record. */
+    public static BatchSummary of(List<Entry> entries, Log.Place record, int[] offsets) {
+        Builder built = new Builder(entries.size(), entries.stream().map(Entry::body)
+                .mapToInt(body -> keyWords(body.sections().size(), body.eventCount())).sum());
+        for (int i = 0; i < entries.size(); i++) {
+            Entry entry = entries.get(i);
+            List<EventBatch> sections = entry.body().sections();
+            built.entry(new Location(entry.position(), entry.body().owner().high(), record.address(), offsets[i],
+                    (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]), sections.size());
+            for (EventBatch section : sections) {
+                UnsequencedAppend append = section.unsequenced();
+                int at = built.section(append.streamKey(), section.firstVersion(), append.eventKeys().size());
+                for (Id128 key : append.eventKeys()) {
+                    built.words[at++] = key.high();
+                    built.words[at++] = key.low();
+                }
+                if (section.firstVersion() == 1) {
+                    built.name(append.tenantId(), append.stream());
+                }
+            }
+        }
+        return new BatchSummary(entries.getFirst().index(), entries.size(), built.words, built.names);
     }
 
     /** Of one entry of a block, which starts at {@code offset} in its record. */
     public static BatchSummary of(Block block, int entry, Log.Place record, int offset) {
-        long[] words = new long[ENTRY_WORDS + 2 * block.events(entry)];
-        describe(block, entry, record.address(), offset, record.bytes() - offset, words, 0);
-        block.copyEventKeys(entry, words, ENTRY_WORDS);
-        return new BatchSummary(block.index(entry), 1, words, withNewName(NameRows.NONE, block, entry));
+        Builder built = new Builder(1, keyWords(block.sections(entry), block.events(entry)));
+        built.add(block, entry, record.address(), offset, record.bytes() - offset);
+        return new BatchSummary(block.index(entry), 1, built.words, built.names);
     }
 
     /** Of a run whose first entry starts at {@code offset} in its record. */
     public static BatchSummary of(Run run, Log.Place record, int offset) {
         Block block = run.entries();
-        int keyAt = run.size() * ENTRY_WORDS;
-        long[] words = new long[keyAt + 2 * IntStream.range(0, run.size()).map(block::events).sum()];
-        long[] names = NameRows.NONE;
+        Builder built = new Builder(run.size(),
+                IntStream.range(0, run.size()).map(entry -> keyWords(block.sections(entry), block.events(entry)))
+                        .sum());
         for (int entry = 0; entry < run.size(); entry++) {
             int start = offset + block.start(entry);
             int end = entry + 1 < run.size() ? offset + block.end(entry) : record.bytes();
-            describe(block, entry, record.address(), start, end - start, words, entry * ENTRY_WORDS);
-            block.copyEventKeys(entry, words, keyAt);
-            keyAt += 2 * block.events(entry);
-            names = withNewName(names, block, entry);
+            built.add(block, entry, record.address(), start, end - start);
         }
-        return new BatchSummary(run.firstIndex(), run.size(), words, names);
-    }
-
-    private static long[] withNewName(long[] names, Block block, int entry) {
-        if (block.firstVersion(entry) != 1) {
-            return names;
-        }
-        WireReader in = block.names(entry);
-        in.string(); // The tenant's.
-        return withName(names, block.tenantId(entry), in.string());
-    }
-
-    private static long[] withName(long[] names, Id128 tenantId, String stream) {
-        long[] added = NameRows.of(tenantId, stream);
-        if (names.length == 0) {
-            return added;
-        }
-        long[] all = Arrays.copyOf(names, names.length + added.length);
-        System.arraycopy(added, 0, all, names.length, added.length);
-        return all;
-    }
-
-    private static void describe(Block block, int entry, long address, int offset, int length, long[] words, int at) {
-        new Location(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
-                block.tenantId(entry).high(), address, offset, length).write(words, at);
-        Id128 stream = block.streamKey(entry);
-        words[at + STREAM_AT] = stream.high();
-        words[at + STREAM_AT + 1] = stream.low();
-        words[at + VERSION_AT] = block.firstVersion(entry);
-        words[at + EVENTS_AT] = block.events(entry);
+        return new BatchSummary(run.firstIndex(), run.size(), built.words, built.names);
     }
 
     /** Enough to link the next run to it, and to read it back. */
@@ -150,6 +171,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
         return !isSpilled() && events() == 0;
     }
 
+    /** At least the number of its events: each section of an entry that has several counts as two more. */
     int events() {
         return (words.length - entries * ENTRY_WORDS) / 2;
     }

@@ -77,41 +77,59 @@ public final class Memtable {
             slots[at] = Section.firstSlotWord(incarnation, index);
             slots[at + 1] = Section.secondSlotWord(incarnation, index);
             System.arraycopy(words, from, slots, at + 2, Location.WORDS);
-            int count = (int) words[from + BatchSummary.EVENTS_AT];
-            for (int event = 0; event < count; event++, keyAt += 2) {
-                at = (eventCount + event) * Section.VERSIONS.words;
-                versions[at] = words[from + BatchSummary.STREAM_AT];
-                versions[at + 1] = Section.secondWord(words[from + BatchSummary.STREAM_AT + 1], incarnation);
-                versions[at + 2] = words[from + BatchSummary.VERSION_AT] + event;
-                versions[at + 3] = index;
-                at = (eventCount + event) * Section.EVENTS.words;
-                events[at] = words[keyAt];
-                events[at + 1] = Section.secondWord(words[keyAt + 1], incarnation);
-                events[at + 2] = index;
+            int own = from + Location.WORDS;
+            if (words[own + BatchSummary.VERSION_AT] >= 0) {
+                int count = fill(incarnation, index, words, own, keyAt);
+                keyAt += 2 * count;
+                if (count > 0) {
+                    peeked = slotHash.peek(slotCount) + versionHash.peek(eventCount) + eventHash.peek(eventCount)
+                            + headHash.peek(eventCount);
+                }
+                slotHash.put(slotCount++);
+                publish(count);
+                continue;
             }
-            publish(count);
+            slotHash.put(slotCount++);
+            for (long left = -words[own + BatchSummary.VERSION_AT]; left > 0; left--) {
+                int count = fill(incarnation, index, words, keyAt, keyAt + BatchSummary.SECTION_WORDS);
+                keyAt += BatchSummary.SECTION_WORDS + 2 * count;
+                publish(count);
+            }
         }
         names.add(incarnation, batch.names());
+    }
+
+    /** Writes the rows of the section that is described at {@code from}, and returns the number of its events. */
+    private int fill(int incarnation, long index, long[] words, int from, int keysAt) {
+        int count = (int) words[from + BatchSummary.EVENTS_AT];
+        for (int event = 0; event < count; event++) {
+            int at = (eventCount + event) * Section.VERSIONS.words;
+            versions[at] = words[from + BatchSummary.STREAM_AT];
+            versions[at + 1] = Section.secondWord(words[from + BatchSummary.STREAM_AT + 1], incarnation);
+            versions[at + 2] = words[from + BatchSummary.VERSION_AT] + event;
+            versions[at + 3] = index;
+
+            at = (eventCount + event) * Section.EVENTS.words;
+            events[at] = words[keysAt + 2 * event];
+            events[at + 1] = Section.secondWord(words[keysAt + 2 * event + 1], incarnation);
+            events[at + 2] = index;
+        }
+        return count;
     }
 
     long peekToAdd(int incarnation, BatchSummary batch) {
         long[] words = batch.words();
         long index = batch.firstIndex();
-        long stream = words[BatchSummary.STREAM_AT];
-        long streamEnd = Section.secondWord(words[BatchSummary.STREAM_AT + 1], incarnation);
+        long stream = words[Location.WORDS + BatchSummary.STREAM_AT];
+        long streamEnd = Section.secondWord(words[Location.WORDS + BatchSummary.STREAM_AT + 1], incarnation);
         int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
         return slotHash.peek(Section.firstSlotWord(incarnation, index), Section.secondSlotWord(incarnation, index), 0)
-                + versionHash.peek(stream, streamEnd, words[BatchSummary.VERSION_AT])
+                + versionHash.peek(stream, streamEnd, words[Location.WORDS + BatchSummary.VERSION_AT])
                 + headHash.peek(stream, streamEnd, 0)
                 + eventHash.peek(words[keyAt], Section.secondWord(words[keyAt + 1], incarnation), 0);
     }
 
     private void publish(int eventsOfEntry) {
-        if (eventsOfEntry > 0) {
-            peeked = slotHash.peek(slotCount) + versionHash.peek(eventCount) + eventHash.peek(eventCount)
-                    + headHash.peek(eventCount);
-        }
-        slotHash.put(slotCount++);
         for (int event = 0; event < eventsOfEntry; event++) {
             versionHash.put(eventCount);
             eventHash.put(eventCount++);

@@ -44,7 +44,7 @@ public final class Log {
         files.patches().remove(start, Long.MAX_VALUE);
     }
 
-    /** Call it before adding a record that holds a recovery. */
+    /** Call it before adding a record that holds a recovery, sections or an event's time. */
     public void needNewestFormat() {
         files.durableMark.needFormat(FileHeader.NEWEST_FORMAT);
     }

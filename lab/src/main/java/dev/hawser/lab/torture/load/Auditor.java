@@ -12,7 +12,6 @@ import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
 import java.util.Map;
@@ -82,12 +81,11 @@ final class Auditor {
     }
 
     private static void add(Entry entry, Map<String, Line.Exported> streams) {
-        EventBatch eventBatch = (EventBatch) entry.body();
-        for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-            StoredEvent stored = eventBatch.stored(version, entry.index());
+        for (StoredEvent stored : entry.events()) {
             if (!stored.stream().startsWith(Limits.RESERVED_PREFIX)) {
                 long digest = streams.getOrDefault(stored.stream(), Line.Exported.NOTHING).digest();
-                streams.put(stored.stream(), new Line.Exported(version, Item.of(stored.event()).after(digest)));
+                streams.put(stored.stream(),
+                        new Line.Exported(stored.version(), Item.of(stored.event()).after(digest)));
             }
         }
     }

@@ -1,0 +1,326 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.EventEncoding;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Checks the encoding of an {@link EventsBody}, finds its sections and events, and hashes them where they lie. It is the only
+ * reader of that encoding. One thread may use it for body after body, and reading makes no object for a section or an event.
+ *
+ * <p>A plain append has one section. Events are numbered through the whole body. Offsets are positions of the reader, and
+ * methods that take {@code bytes} expect the array that those count in.
+ */
+public final class BodyLayout {
+    // The words that are kept for each section.
+    private static final int FIRST_VERSION = 0;
+    private static final int STREAM = 1;
+    private static final int STREAM_END = 2;
+    private static final int HEADER_END = 3;
+    private static final int END_EVENT = 4;
+    private static final int SECTION_WORDS = 5;
+
+    // The offsets that are kept for each event.
+    private static final int SALT = 0;
+    private static final int ID = 1;
+    private static final int ID_END = 2;
+    private static final int TIME = 3;
+    private static final int END = 4;
+    private static final int MARKS = 5;
+
+    private BatchFormat format = BatchFormat.V2;
+    private long timeMillis;
+    private Id128 tenantId = Id128.ZERO;
+    private int tenantAt;
+    private int tenantEnd;
+    private int end;
+    private boolean atomic = true;
+    private boolean timed;
+    private int sections;
+    private int events;
+    private long[] words = new long[SECTION_WORDS];
+    private int[] marks = new int[MARKS];
+    /** The digests of the events, and then those of the sections. */
+    private final WireWriter digests = new WireWriter(Hash.BYTES);
+
+    /** Whether blocks and runs hold entries of this kind. */
+    public static boolean isBulk(int kind) {
+        return kind == BatchFormat.V2.kind || kind == Sections.KIND;
+    }
+
+    /** Passes over a body that came from elsewhere, from just after its kind. */
+    public void read(int kind, WireReader in) {
+        readFromTenant(kind, kind == Sections.KIND ? 0 : in.number(), in.number(), in);
+    }
+
+    /** The same from the tenant's id on. {@code firstVersion} is that of a plain append; sections have their own. */
+    public void readFromTenant(int kind, long firstVersion, long time, WireReader in) {
+        boolean plain = kind != Sections.KIND;
+        begin(plain ? BatchFormat.ofKind(kind) : BatchFormat.V2, time, in);
+        atomic = plain || in.bool();
+        int count = plain ? 1 : in.smallNumber();
+        WireReader.require(plain || (count >= 2 && count <= Limits.APPEND_STREAMS), "bad number of sections");
+        if (count * SECTION_WORDS > words.length) {
+            words = new long[count * SECTION_WORDS];
+        }
+
+        while (sections < count) {
+            long version = plain ? firstVersion : in.i64();
+            int size = readSectionHeader(version, in);
+            WireReader.require(size >= 1 && size <= Limits.APPEND_EVENTS - events, "bad number of events");
+            WireReader.require(version >= 1 && version <= WireReader.MAX_NUMBER - size, "bad version");
+            readEvents(size, in);
+        }
+    }
+
+    /** Of an {@link UnsequencedAppend} that this process encoded or has checked, with any number of events. */
+    static BodyLayout of(BatchFormat format, byte[] encoded) {
+        BodyLayout layout = new BodyLayout();
+        WireReader in = new WireReader(encoded);
+        layout.begin(format, 0, in);
+        layout.readEvents(layout.readSectionHeader(1, in), in);
+        return layout;
+    }
+
+    private void begin(BatchFormat batchFormat, long time, WireReader in) {
+        format = batchFormat;
+        timeMillis = time;
+        timed = false;
+        sections = 0;
+        events = 0;
+        tenantAt = in.position();
+        tenantId = Id128.read(in);
+        in.skipString();
+        tenantEnd = in.position();
+    }
+
+    /** Returns the number of its events. */
+    private int readSectionHeader(long firstVersion, WireReader in) {
+        int at = sections * SECTION_WORDS;
+        words[at + FIRST_VERSION] = firstVersion;
+        words[at + STREAM] = in.position();
+        in.skipString();
+        words[at + STREAM_END] = in.position();
+        if (format == BatchFormat.V1) {
+            in.skip(BatchFormat.SALT_BYTES);
+        }
+        int size = in.smallNumber();
+        words[at + HEADER_END] = in.position();
+        return size;
+    }
+
+    private void readEvents(int size, WireReader in) {
+        int endMark = (events + size) * MARKS;
+        if (endMark > marks.length) {
+            marks = Arrays.copyOf(marks, Math.max(endMark, 2 * marks.length));
+        }
+        boolean v2 = format == BatchFormat.V2;
+        for (int mark = events * MARKS; mark < endMark; mark += MARKS) {
+            marks[mark + SALT] = v2 ? in.position() : word(sections, STREAM_END);
+            in.skip(v2 ? BatchFormat.SALT_BYTES : 0);
+            marks[mark + ID] = in.position();
+            in.skipString();
+            marks[mark + ID_END] = in.position();
+            in.skipString(); // the type
+            int flags = EventEncoding.readFlags(in);
+            in.skipBytes(); // the data
+            if (v2) {
+                in.skipBytes(); // the metadata
+            }
+            marks[mark + TIME] = in.position();
+            if ((flags & EventEncoding.TIMED) != 0) {
+                WireReader.require(v2, "format 1 has no times of events");
+                EventEncoding.readEpochSecond(in);
+                EventEncoding.readNanos(in);
+                timed = true;
+            }
+            marks[mark + END] = in.position();
+        }
+        events += size;
+        end = in.position();
+        words[sections++ * SECTION_WORDS + END_EVENT] = events;
+    }
+
+    private int word(int section, int word) {
+        return (int) words[section * SECTION_WORDS + word];
+    }
+
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    public Id128 tenantId() {
+        return tenantId;
+    }
+
+    /** Where the tenant's name is, with its length. */
+    int tenantNameAt() {
+        return tenantAt + 2 * Long.BYTES;
+    }
+
+    public String tenant(byte[] bytes) {
+        return readerAt(bytes, tenantNameAt()).string();
+    }
+
+    /** As {@link EventsBody#atomic()}. */
+    public boolean atomic() {
+        return atomic;
+    }
+
+    /** As {@link Body#hasFormat4Events()}. */
+    public boolean hasFormat4Events() {
+        return timed || sections > 1;
+    }
+
+    /** As {@link Body#weight()}. */
+    public int weight() {
+        return UnsequencedAppend.weight(end - tenantAt, events);
+    }
+
+    public int sections() {
+        return sections;
+    }
+
+    public int events() {
+        return events;
+    }
+
+    public long firstVersion(int section) {
+        return words[section * SECTION_WORDS + FIRST_VERSION];
+    }
+
+    public int firstEvent(int section) {
+        return section == 0 ? 0 : endEvent(section - 1);
+    }
+
+    /** The number after that of the section's last event. */
+    public int endEvent(int section) {
+        return word(section, END_EVENT);
+    }
+
+    /** Where the stream's name is, with its length. */
+    public int streamAt(int section) {
+        return word(section, STREAM);
+    }
+
+    /** Where the section's first event is. */
+    int headerEnd(int section) {
+        return word(section, HEADER_END);
+    }
+
+    public String stream(byte[] bytes, int section) {
+        return readerAt(bytes, streamAt(section)).string();
+    }
+
+    public Id128 streamKey(byte[] bytes, int section) {
+        int at = streamAt(section);
+        return finishKey(beginStreamKey(tenantId).raw(bytes, at, word(section, STREAM_END) - at));
+    }
+
+    public Id128 eventKey(byte[] bytes, Id128 streamKey, int event) {
+        int idAt = marks[event * MARKS + ID];
+        return finishKey(beginEventKey(streamKey).raw(bytes, idAt, marks[event * MARKS + ID_END] - idAt));
+    }
+
+    static WireWriter beginStreamKey(Id128 tenantId) {
+        return tenantId.write(Domain.STREAM_KEY.begin());
+    }
+
+    static WireWriter beginEventKey(Id128 streamKey) {
+        return streamKey.write(Domain.EVENT_KEY.begin());
+    }
+
+    /**
+     * A tenant learns its id from its proofs, so this must resist collisions with no secret in it. A faster keyed hash
+     * would need a secret of the cluster's, and gains little: see journal/format-2.md.
+     */
+    static Id128 finishKey(WireWriter begunAndNamed) {
+        return Id128.of(Sha256.of(begunAndNamed));
+    }
+
+    Hash eventDigest(byte[] bytes, int event) {
+        int mark = event * MARKS;
+        return format.eventDigest(bytes, marks[mark + SALT], marks[mark + ID], marks[mark + END]);
+    }
+
+    /** As {@link Body#digest()}. */
+    public Hash digest(byte[] bytes) {
+        digests.reset();
+        for (int event = 0; event < events; event++) {
+            eventDigest(bytes, event).write(digests);
+        }
+        if (sections == 1) {
+            return sectionDigest(bytes, 0);
+        }
+        for (int section = 0; section < sections; section++) {
+            sectionDigest(bytes, section).write(digests);
+        }
+        return Sha256.of(Sections.beginDigest(atomic, sections), digests.array(), events * Hash.BYTES,
+                sections * Hash.BYTES);
+    }
+
+    private Hash sectionDigest(byte[] bytes, int section) {
+        int at = streamAt(section);
+        int first = firstEvent(section);
+        WireWriter header = format.beginDigest(firstVersion(section), timeMillis)
+                .raw(bytes, tenantAt, tenantEnd - tenantAt).raw(bytes, at, headerEnd(section) - at);
+        return Sha256.of(header, digests.array(), first * Hash.BYTES, (endEvent(section) - first) * Hash.BYTES);
+    }
+
+    /** Copies the body out of the reader that has just passed over it. */
+    EventsBody body(WireReader in) {
+        byte[] bytes = in.copySince(tenantAt);
+        if (sections == 1) {
+            return new EventBatch(firstVersion(0), timeMillis, new UnsequencedAppend(format, bytes));
+        }
+        int tenantBytes = tenantEnd - tenantAt;
+        EventBatch[] batches = new EventBatch[sections];
+        for (int section = 0; section < sections; section++) {
+            int length = marks[(endEvent(section) - 1) * MARKS + END] - streamAt(section);
+            byte[] encoded = new WireWriter(tenantBytes + length).raw(bytes, 0, tenantBytes)
+                    .raw(bytes, streamAt(section) - tenantAt, length).array();
+            batches[section] = new EventBatch(firstVersion(section), timeMillis,
+                    new UnsequencedAppend(format, encoded));
+        }
+        return new Sections(atomic, List.of(batches));
+    }
+
+    /** The ids of the section's events, each in UTF-8. */
+    public List<byte[]> ids(byte[] bytes, int section) {
+        return IntStream.range(firstEvent(section), endEvent(section))
+                .mapToObj(event -> readerAt(bytes, marks[event * MARKS + ID]).bytes()).toList();
+    }
+
+    /** The event's own time, or else the entry's, rounded down to milliseconds since 1970. */
+    public long occurredMillis(byte[] bytes, int event) {
+        int at = marks[event * MARKS + TIME];
+        if (at == marks[event * MARKS + END]) {
+            return timeMillis;
+        }
+        WireReader in = readerAt(bytes, at);
+        return EventEncoding.readEpochSecond(in) * 1000 + EventEncoding.readNanos(in) / 1_000_000;
+    }
+
+    Id128 salt(byte[] bytes, int event) {
+        return Id128.read(readerAt(bytes, marks[event * MARKS + SALT]));
+    }
+
+    public Event event(byte[] bytes, int event) {
+        WireReader in = readerAt(bytes, marks[event * MARKS + ID]);
+        return format == BatchFormat.V1 ? Event.readWithoutMetadata(in) : Event.readWithTime(in);
+    }
+
+    static WireReader readerAt(byte[] bytes, int at) {
+        return new WireReader(ByteBuffer.wrap(bytes).position(at));
+    }
+}
