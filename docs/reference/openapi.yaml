@@ -691,7 +691,7 @@ components:
           description: A later release may add codes.
           x-extensible-enum:
             [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
-             id_conflict, frozen, refused, lost_in_restore, too_large, not_created, overloaded, unavailable, behind,
+             id_conflict, frozen, refused, lost_in_restore, skipped, too_large, not_created, overloaded, unavailable, behind,
              disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}

@@ -9,6 +9,7 @@ export type ErrorCode =
   | 'version_conflict'
   | 'id_conflict'
   | 'lost_in_restore'
+  | 'skipped'
   | 'too_large'
   | 'overloaded'
   | 'unavailable'

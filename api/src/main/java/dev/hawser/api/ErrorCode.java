@@ -12,7 +12,9 @@ public enum ErrorCode {
     /** The tenant takes no new events. */
     FROZEN(403),
     /** The token or cursor is past the place at which a restore cut its shard. */
-    LOST_IN_RESTORE(410);
+    LOST_IN_RESTORE(410),
+    /** An earlier append to the same stream in a batch did not succeed, so this one was not written. */
+    SKIPPED(424);
 
     static final List<ErrorCode> ALL = List.of(values());
 

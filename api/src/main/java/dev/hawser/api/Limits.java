@@ -12,6 +12,8 @@ public final class Limits {
     public static final int APPEND_EVENTS = 1000;
     /** Of one atomic append, with those that it only checks. */
     public static final int APPEND_STREAMS = 100;
+    /** Together they keep to the limits of one append. */
+    public static final int BATCH_APPENDS = 1000;
     public static final int METADATA_BYTES = 16 << 10;
     public static final int NAME_BYTES = 256;
     public static final int PAGE_EVENTS = 1000;
@@ -23,6 +25,9 @@ public final class Limits {
     public static final String RESERVED_PREFIX = "$hawser/";
     public static final String POSITION_PREFIX = RESERVED_PREFIX + "position/";
     public static final String POSITION_TYPE = "PositionSaved";
+
+    private static final String RESERVED = "stream names that start with " + RESERVED_PREFIX
+            + " are reserved; choose another name";
 
     private Limits() {}
 
@@ -54,7 +59,7 @@ public final class Limits {
             problem = repeatedId(events);
         }
         if (problem == null && append.stream().startsWith(RESERVED_PREFIX) && !savesPosition(append)) {
-            problem = "stream names that start with " + RESERVED_PREFIX + " are reserved; choose another name";
+            problem = RESERVED;
         }
         if (problem != null) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
@@ -64,6 +69,40 @@ public final class Limits {
                 : Reply.Failure.of(ErrorCode.TOO_LARGE,
                         "an append holds at most " + APPEND_BYTES + " bytes of data and metadata, and this one has "
                                 + bytes);
+    }
+
+    /** Returns why the whole batch is refused, or null. Each of its appends is also checked alone. */
+    public static Reply.@Nullable Failure check(Request.Batch batch) {
+        if (batch.appends().isEmpty()) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "a batch needs at least one append");
+        }
+        long events = 0;
+        long bytes = 0;
+        for (StreamAppend append : batch.appends()) {
+            events += append.events().size();
+            for (Event event : append.events()) {
+                bytes += event.size();
+            }
+        }
+        if (batch.appends().size() > BATCH_APPENDS) {
+            return batchTooLarge(BATCH_APPENDS, "appends", batch.appends().size());
+        }
+        if (events > APPEND_EVENTS) {
+            return batchTooLarge(APPEND_EVENTS, "events", events);
+        }
+        return bytes > APPEND_BYTES ? batchTooLarge(APPEND_BYTES, "bytes of data and metadata", bytes) : null;
+    }
+
+    private static Reply.Failure batchTooLarge(int most, String what, long has) {
+        return Reply.Failure.of(ErrorCode.TOO_LARGE,
+                "a batch holds at most " + most + " " + what + ", and this one has " + has + "; split it");
+    }
+
+    /** Returns why one append of a batch is refused, or null. */
+    public static Reply.@Nullable Failure checkInBatch(Request.Append append) {
+        return append.stream().startsWith(RESERVED_PREFIX)
+                ? Reply.Failure.of(ErrorCode.BAD_REQUEST, RESERVED)
+                : check(append);
     }
 
     private static @Nullable String repeatedId(List<Event> events) {

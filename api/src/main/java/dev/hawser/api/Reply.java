@@ -28,6 +28,31 @@ public sealed interface Reply {
         public void write(WireWriter out) {
             out.u8(0).number(version).string(token).number(written);
         }
+
+        private static Appended read(WireReader in) {
+            return new Appended(in.number(), in.string(), in.smallNumber());
+        }
+    }
+
+    /** For each append of a batch, in its order, an {@link Appended} or a {@link Failure}. */
+    record Batch(List<Reply> results) implements Reply {
+        /** Whether every append is committed. */
+        public boolean succeeded() {
+            return results.stream().allMatch(Appended.class::isInstance);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.u8(18).list(results, Reply::write);
+        }
+
+        private static Reply readResult(WireReader in, UnaryOperator<Failure> unknown) {
+            return switch (in.u8()) {
+                case 0 -> Appended.read(in);
+                case 6 -> Failure.read(in, unknown);
+                default -> throw new MalformedException("not the result of an append");
+            };
+        }
     }
 
     /**
@@ -194,6 +219,9 @@ public sealed interface Reply {
      *     {@code UNAVAILABLE}, 1 if it is {@linkplain #isOfTheArchive of the archive}
      */
     record Failure(ErrorCode code, String message, int tryNode, long version) implements Reply {
+        public static final Failure SKIPPED = of(ErrorCode.SKIPPED,
+                "not written, because an earlier append to its stream in this batch did not succeed");
+
         public static Failure of(ErrorCode code, String message) {
             return new Failure(code, message, 0, 0);
         }
@@ -246,7 +274,7 @@ public sealed interface Reply {
     static Reply read(WireReader in, UnaryOperator<Failure> unknown) {
         int many = 1 << 20;
         return switch (in.u8()) {
-            case 0 -> new Appended(in.number(), in.string(), in.smallNumber());
+            case 0 -> Appended.read(in);
             case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
                     in.smallNumber());
             case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
@@ -259,6 +287,7 @@ public sealed interface Reply {
             case 7 -> new RoutesProof(in.bytes());
             case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
             case 9 -> Streams.read(in);
+            case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

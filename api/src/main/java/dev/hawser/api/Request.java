@@ -17,16 +17,53 @@ public sealed interface Request {
         write(out, key());
     }
 
-    /** Answered by {@link Reply.Appended}, at the shard's leader. */
+    /** Adds events to one shard of a tenant, at that shard's leader. Their ids make it safe to send again. */
+    sealed interface Write extends Request {
+        String tenant();
+
+        /** One of its streams, which gives the shard. */
+        String stream();
+
+        List<StreamAppend> appends();
+    }
+
+    /** Answered by {@link Reply.Appended}. */
     record Append(String key, String tenant, String stream, long expectedVersion, List<Event> events)
             implements
-                Request {
+                Write {
         public static final long ANY_VERSION = -1;
+
+        @Override
+        public List<StreamAppend> appends() {
+            return List.of(new StreamAppend(stream, expectedVersion, events));
+        }
 
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(0).string(shown).string(tenant).string(stream).number(expectedVersion + 1).list(events,
                     Event::write);
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.Batch}: appends that each succeed or fail alone, except that one is written only after
+     * those before it on its stream. A client takes them for any of the tenant's shards, and a node for one.
+     */
+    record Batch(String key, String tenant, List<StreamAppend> appends) implements Write {
+        @Override
+        public String stream() {
+            return appends.get(0).stream();
+        }
+
+        /** One of the appends, as a request of its own. */
+        public Append item(int place) {
+            StreamAppend item = appends.get(place);
+            return new Append(key, tenant, item.stream(), item.expectedVersion(), item.events());
+        }
+
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(18).string(shown).string(tenant).list(appends, StreamAppend::write);
         }
     }
 
@@ -239,6 +276,7 @@ public sealed interface Request {
                 new Streams(in.string(), in.string(), in.smallNumber(), in.string(), in.string(), in.smallNumber());
             case 9 -> new AskTunnel(in.smallNumber());
             case 10 -> new OpenTunnel(in.string(), in.smallNumber());
+            case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
             default -> null;
         };
     }

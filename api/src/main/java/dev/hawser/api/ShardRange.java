@@ -20,6 +20,11 @@ public record ShardRange(int first, int width, int shardCount) {
         return (int) ((first + spread % width) % shardCount);
     }
 
+    /** Whether all these streams are on the same shard. */
+    public boolean isOneShard(List<StreamAppend> appends) {
+        return width == 1 || appends.stream().mapToInt(append -> shardOf(append.stream())).distinct().count() <= 1;
+    }
+
     public boolean contains(int shard) {
         return shard >= 0 && shard < shardCount && Math.floorMod(shard - first, shardCount) < width;
     }

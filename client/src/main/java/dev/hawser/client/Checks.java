@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.client.text.JsonText;
 import dev.hawser.wire.WireReader;
 import java.util.List;
@@ -26,16 +27,14 @@ final class Checks {
         }
         String problem = null;
         if (request instanceof Request.Append append) {
-            problem = append.expectedVersion() == Request.Append.ANY_VERSION
-                    ? null
-                    : number("expected version", append.expectedVersion());
-            problem = either(problem, name("tenant name", append.tenant()));
+            problem = name("tenant name", append.tenant());
             if (problem == null) {
-                Reply.Failure refusal = Limits.check(append);
-                if (refusal != null) {
-                    return refusal;
-                }
-                problem = parsed ? null : jsonProblem(append.events());
+                return refusal(append, Limits.check(append), parsed);
+            }
+        } else if (request instanceof Request.Batch batch) {
+            problem = name("tenant name", batch.tenant());
+            if (problem == null) {
+                return Limits.check(batch);
             }
         } else if (request instanceof Request.Read read) {
             if (read.token() != null && read.token().length() > TEXT_CHARS) {
@@ -62,6 +61,21 @@ final class Checks {
         return problem == null ? null : Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
     }
 
+    static Reply.@Nullable Failure refusalInBatch(Request.Append item, boolean parsed) {
+        return refusal(item, Limits.checkInBatch(item), parsed);
+    }
+
+    private static Reply.@Nullable Failure refusal(Request.Append append, Reply.@Nullable Failure pastLimits,
+            boolean parsed) {
+        if (pastLimits != null) {
+            return pastLimits;
+        }
+        String problem = either(append.expectedVersion() == Request.Append.ANY_VERSION
+                ? null
+                : number("expected version", append.expectedVersion()), parsed ? null : jsonProblem(append.events()));
+        return problem == null ? null : Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+    }
+
     /** Checked here, as HTTP and the command do, because a node does not parse what comes to its client port. */
     static @Nullable String jsonProblem(List<Event> events) {
         for (Event event : events) {
@@ -81,11 +95,21 @@ final class Checks {
     static int bytes(Request request) {
         int bytes = 2 * OVERHEAD_BYTES;
         if (request instanceof Request.Append append) {
-            for (int i = 0; i < append.events().size(); i++) {
-                bytes += OVERHEAD_BYTES + append.events().get(i).size();
+            bytes += bytes(append.events());
+        } else if (request instanceof Request.Write write) {
+            for (StreamAppend append : write.appends()) {
+                bytes += OVERHEAD_BYTES + bytes(append.events());
             }
         } else if (request instanceof Request.Call call) {
             bytes += call.body().length;
+        }
+        return bytes;
+    }
+
+    private static int bytes(List<Event> events) {
+        int bytes = 0;
+        for (int i = 0; i < events.size(); i++) {
+            bytes += OVERHEAD_BYTES + events.get(i).size();
         }
         return bytes;
     }

@@ -6,6 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
@@ -130,6 +131,19 @@ public final class HawserClient implements AutoCloseable {
     public CompletableFuture<Reply.Appended> appendAsync(String tenant, String stream, long expectedVersion,
             List<Event> events) {
         return ask(new Request.Append(key, tenant, stream, expectedVersion, events), Reply.Appended.class);
+    }
+
+    /**
+     * Makes up to 1,000 independent appends, on any of a tenant's shards, and returns a result for each. An append is
+     * written only after the earlier ones to its stream, so what follows a failure there is {@code SKIPPED}. Send again
+     * those that did not succeed, in their order. This throws only if the call fails as a whole.
+     */
+    public Reply.Batch appendBatch(String tenant, List<StreamAppend> appends) {
+        return await(() -> appendBatchAsync(tenant, appends), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    public CompletableFuture<Reply.Batch> appendBatchAsync(String tenant, List<StreamAppend> appends) {
+        return ask(new Request.Batch(key, tenant, appends), Reply.Batch.class);
     }
 
     /** Reads one page of a stream from any replica. {@link ReadOptions#after} gives the next. */

@@ -105,6 +105,12 @@ final class IoThread {
         }
     }
 
+    /** For a part of a batch, which is counted in the memory budget but never refused for it. */
+    void beginPart(PendingCall part) {
+        shared.heldBytes().addAndGet(part.bytes);
+        begin(part);
+    }
+
     void begin(PendingCall call) {
         track(call);
         if (closed) {

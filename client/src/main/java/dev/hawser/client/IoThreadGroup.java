@@ -73,8 +73,16 @@ final class IoThreadGroup {
         Reply.Failure refusal = Checks.refusal(request, prepared);
         if (refusal != null) {
             onReply.accept(refusal);
-            return;
+        } else if (request instanceof Request.Batch batch) {
+            BatchParts.sendValid(batch, prepared,
+                    (valid, then) -> submit(valid, prepared, strict, pinned, timeoutNanos, then), onReply);
+        } else {
+            submit(request, prepared, strict, pinned, timeoutNanos, onReply);
         }
+    }
+
+    private void submit(Request request, boolean prepared, boolean strict, int pinned, long timeoutNanos,
+            Consumer<Reply> onReply) {
         try {
             if (local != null) {
                 local.catchUp();
@@ -104,7 +112,7 @@ final class IoThreadGroup {
                 && (call.isForRecovery() || (shared.options().retiredKeysAccepted() && call.isForEnrolling())));
     }
 
-    /** A stream keeps to one I/O thread, so that its appends leave in the order in which they were made. */
+    /** A stream's appends keep to one I/O thread, as do a tenant's batches, so that they leave in their order. */
     private IoThread ioThreadFor(Request request) {
         if (shortLane != null && hasShortReply(request)) {
             return shortLane;
@@ -112,6 +120,8 @@ final class IoThreadGroup {
         int hash = 0;
         if (request instanceof Request.Append append) {
             hash = 961 * append.tenant().hashCode() + append.stream().hashCode();
+        } else if (request instanceof Request.Write write) {
+            hash = write.tenant().hashCode();
         } else if (request instanceof Request.Read read) {
             hash = 961 * read.tenant().hashCode() + read.stream().hashCode();
         } else if (request instanceof Request.Feed feed) {
@@ -121,7 +131,7 @@ final class IoThreadGroup {
     }
 
     private static boolean hasShortReply(Request request) {
-        return request instanceof Request.Append || (request instanceof Request.Read read && read.limit() == 1);
+        return request instanceof Request.Write || (request instanceof Request.Read read && read.limit() == 1);
     }
 
     private Stream<IoThread> all() {

@@ -38,7 +38,7 @@ final class MetadataFetcher {
     boolean prepare(PendingCall call) {
         if (call.shard != PendingCall.NO_SHARD) {
             return true;
-        } else if (call.request instanceof Request.Append append) {
+        } else if (call.request instanceof Request.Write append) {
             return locate(call, append.tenant(), append.stream());
         } else if (call.request instanceof Request.Read read) {
             return locate(call, read.tenant(), read.stream());
@@ -93,6 +93,10 @@ final class MetadataFetcher {
             await(question(call, tenant), call);
             return false;
         }
+        if (call.request instanceof Request.Batch batch && !shards.isOneShard(batch.appends())) {
+            split(call, batch, shards);
+            return false;
+        }
         if (stream != null) {
             return place(call, shards.shardOf(stream));
         }
@@ -101,6 +105,16 @@ final class MetadataFetcher {
         }
         int shard = ((Request.Feed) call.request).shard();
         return shards.contains(shard) ? place(call, shard) : refuse(call, "that shard is not part of this feed");
+    }
+
+    private void split(PendingCall call, Request.Batch batch, ShardRange shards) {
+        call.split = true;
+        BatchParts.sendByShard(batch, shards, (request, onReply) -> {
+            PendingCall part = new PendingCall(request, call.pinned, Checks.bytes(request), true, call.startedAt,
+                    call.deadline - call.startedAt, onReply);
+            part.strict = call.strict;
+            ioThread.beginPart(part);
+        }, reply -> ioThread.finish(call, reply));
     }
 
     private static Question question(PendingCall call, String tenant) {

@@ -25,6 +25,8 @@ final class PendingCall {
     final long startedAt;
     final long deadline;
     final Consumer<Reply> onReply;
+    /** For a batch, the results of its attempts so far. */
+    final @Nullable BatchTally tally;
 
     /** The same on every channel, since a call is never unanswered twice on one. */
     long id;
@@ -56,6 +58,8 @@ final class PendingCall {
     long sentAt;
     long wakeAt;
     boolean done;
+    /** Whether it is a batch that waits for its parts, which keep its deadline. */
+    boolean split;
     /** Whether it is overdue, and would have gone to another node but for a full link. */
     boolean heldForLink;
     /** How long a lasting refusal took that came after the call had moved on. The next node may need as long. */
@@ -90,10 +94,11 @@ final class PendingCall {
         this.bytes = bytes;
         this.deadline = startedAt + timeoutNanos + holdNanos();
         this.onReply = onReply;
+        tally = request instanceof Request.Batch batch ? new BatchTally(batch) : null;
     }
 
     boolean isAppend() {
-        return request instanceof Request.Append;
+        return request instanceof Request.Write;
     }
 
     /** Whether it is safe to send again when an attempt may have run. Event ids make an append so. */
@@ -109,6 +114,8 @@ final class PendingCall {
     /** Whether a reply that is not a refusal is of the kind that the request asks for. */
     boolean fits(Reply reply) {
         return (request instanceof Request.Append && reply instanceof Reply.Appended)
+                || (request instanceof Request.Batch batch && reply instanceof Reply.Batch results
+                        && results.results().size() == batch.appends().size())
                 || (request instanceof Request.Read && reply instanceof Reply.Page)
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
                 || (request instanceof Request.Streams && reply instanceof Reply.Streams)
@@ -122,7 +129,7 @@ final class PendingCall {
 
     /** Moves an append to a node's backlog. Other calls are in none. */
     void waitIn(AppendBacklog next, long now) {
-        if (request instanceof Request.Append append) {
+        if (request instanceof Request.Write append) {
             firstOfferedAt = backlog == null ? now : firstOfferedAt;
             leaveBacklog();
             next.add(append.tenant());
@@ -131,7 +138,7 @@ final class PendingCall {
     }
 
     private void leaveBacklog() {
-        if (backlog != null && request instanceof Request.Append append) {
+        if (backlog != null && request instanceof Request.Write append) {
             backlog.remove(append.tenant());
             backlog = null;
         }
@@ -178,7 +185,8 @@ final class PendingCall {
 
     /** Whether a strict call is told "duplicate" while another of its attempts is unanswered. */
     boolean mayBeOwnDuplicate(Reply reply) {
-        return isInDoubtOf(reply) && (active != null || !abandoned.isEmpty());
+        return (isInDoubtOf(reply) || (strict && tally != null && tally.hasDuplicate()))
+                && (active != null || !abandoned.isEmpty());
     }
 
     private boolean isInDoubtOf(Reply reply) {
@@ -194,9 +202,11 @@ final class PendingCall {
             abandoned.get(i).forget(this);
             mayHaveRun = true;
         }
+        if (tally != null && !tally.isEmpty()) {
+            return tally.conclude(mayHaveRun, strict);
+        }
         if (mayHaveRun && isInDoubtOf(reply)) {
-            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the events are saved, by this request or by an earlier"
-                    + " one; send them again with the same ids for their version");
+            return Outcomes.SAVED_BY_EITHER;
         }
         if (!(reply instanceof Reply.Failure failure)) {
             return reply;
@@ -206,23 +216,17 @@ final class PendingCall {
             return writes ? failure : Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message());
         }
         if (writes && mayHaveRun && !provesNeverWritten(failure)) {
-            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, isAppend()
-                    ? "the events may or may not be saved; send them again with the same ids. Cause: "
-                            + failure.message()
-                    : "the operation may or may not have run. Cause: " + failure.message());
+            return isAppend()
+                    ? Outcomes.unknown(failure)
+                    : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+                            "the operation may or may not have run. Cause: " + failure.message());
         }
-        return failure.code() == ErrorCode.MISROUTED
-                ? new Reply.Failure(ErrorCode.UNAVAILABLE, failure.message(), failure.tryNode(), 0)
-                : failure;
+        return Outcomes.forCaller(failure);
     }
 
-    /**
-     * A node recognises a whole repeat before anything else, so a conflict shows that no attempt has written. None can
-     * later: an id conflict is permanent, and so is a version conflict once the stream is past the expected version.
-     */
     private boolean provesNeverWritten(Reply.Failure failure) {
-        return request instanceof Request.Append append && (failure.code() == ErrorCode.ID_CONFLICT
-                || (failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() > append.expectedVersion()));
+        return request instanceof Request.Append append
+                && Outcomes.provesNeverWritten(failure, append.expectedVersion());
     }
 
     /** What to report when the deadline has passed: the last refusal, unless a node has the request. */

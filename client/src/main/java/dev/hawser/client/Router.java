@@ -77,7 +77,7 @@ final class Router implements NodeChannel.Observer {
         }
         if (channel == null) {
             nowhereToGo(call);
-        } else if (call.request instanceof Request.Append append && call.attempts == 0 && call.setback == null
+        } else if (call.request instanceof Request.Write append && call.attempts == 0 && call.setback == null
                 && !channel.appends.admits(append.tenant(), ioThread.now())) {
             // Only on arrival: one that has already been kept waiting is seen through.
             ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
@@ -182,7 +182,7 @@ final class Router implements NodeChannel.Observer {
     /** Ends the call if it is out of time, and otherwise looks elsewhere if its node is taking too long. */
     void review(PendingCall call, long now) {
         NodeChannel channel = call.active;
-        if (call.done || expire(call, now) || channel == null || call.probe) {
+        if (call.done || call.split || expire(call, now) || channel == null || call.probe) {
             return;
         }
         if (call.shard != PendingCall.NO_SHARD) {
@@ -291,8 +291,20 @@ final class Router implements NodeChannel.Observer {
                     Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, channel + " sent the wrong kind of reply"));
         } else if (reply instanceof Reply.Located located && !metadataFetcher.accept(call, located)) {
             unproven(channel, call);
+        } else if (call.tally != null && reply instanceof Reply.Batch) {
+            tallied(channel, call, call.tally, reply);
         } else {
             served(channel, call, reply);
+        }
+    }
+
+    /** A batch is sent again whole while a single append would be, for any of its results. */
+    private void tallied(NodeChannel channel, PendingCall call, BatchTally tally, Reply reply) {
+        Reply.Failure setback = tally.add(reply);
+        if (setback == null) {
+            served(channel, call, reply);
+        } else {
+            refused(channel, call, setback);
         }
     }
 
@@ -307,7 +319,7 @@ final class Router implements NodeChannel.Observer {
             return;
         }
         hedges.answered(call, ioThread.now());
-        if (call.request instanceof Request.Append append) {
+        if (call.request instanceof Request.Write append) {
             channel.appends.acknowledged(append.tenant(), call.startedAt, ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {

@@ -271,7 +271,7 @@ public final class Node implements NodeContext, AutoCloseable {
     private PassFilter.Inside dispatcher(BooleanSupplier holdsAuthority) {
         return (request, reservation, reply) -> {
             switch (request) {
-                case Request.Append _ -> wiring.engine.handle(request, reservation,
+                case Request.Write _ -> wiring.engine.handle(request, reservation,
                         slowRequests.time(request, latencies().appends(), reply));
                 case Request.Read _ ->
                     wiring.engine.handle(request, reservation, slowRequests.time(request, latencies().reads(), reply));

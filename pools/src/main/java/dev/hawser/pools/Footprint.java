@@ -5,6 +5,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Footprint {
     /** A request's own objects, the callbacks that wait with it, and a short reply. */
     public static final int REQUEST_BYTES = 1024;
+    private static final int ITEM_BYTES = 512;
     private static final int EVENT_BYTES = 256;
     private static final int USUAL_EVENT_BYTES = 2 << 10;
     private static final int FLOOR_BYTES = 32;
@@ -27,6 +29,11 @@ public final class Footprint {
             for (Event event : append.events()) {
                 bytes += of(event);
             }
+        } else if (request instanceof Request.Write write) {
+            bytes += of(write.tenant());
+            for (StreamAppend append : write.appends()) {
+                bytes += of(append);
+            }
         } else if (request instanceof Request.Read read) {
             bytes += of(read.tenant()) + of(read.stream()) + of(read.token());
         } else if (request instanceof Request.Feed feed) {
@@ -37,6 +44,15 @@ public final class Footprint {
             bytes += of(locate.tenant());
         } else if (request instanceof Request.Call call) {
             bytes += of(call.operation()) + call.body().length;
+        }
+        return bytes;
+    }
+
+    /** One of several appends in a request. */
+    public static long of(StreamAppend append) {
+        long bytes = ITEM_BYTES + of(append.stream());
+        for (Event event : append.events()) {
+            bytes += of(event);
         }
         return bytes;
     }

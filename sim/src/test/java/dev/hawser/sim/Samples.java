@@ -4,9 +4,11 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -150,6 +152,9 @@ public final class Samples {
         values.addAll(List.of(directory.topology(), directory.routes(), new Request.Locate(key, "tenant-1"),
                 new Request.Routes(key), new Request.Call(key, "status", new byte[]{1}),
                 new Reply.Result(new byte[]{2}), new Request.ProveRoutes(3), new Request.Confirm(4),
+                new Request.Batch(key, "tenant-1",
+                        List.of(new StreamAppend("s", 3, List.of(Event.json("e", "T", "1"))))),
+                new Reply.Batch(List.of(new Reply.Appended(4, "token", 1), Reply.Failure.SKIPPED)),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),

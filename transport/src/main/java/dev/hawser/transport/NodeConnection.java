@@ -174,7 +174,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     /** The same, with {@code shown} in place of the request's key. */
     public void send(long id, Request request, String shown) {
-        long wait = request instanceof Request.Append ? pace.waitNanos(System.nanoTime()) : 0;
+        long wait = request instanceof Request.Write ? pace.waitNanos(System.nanoTime()) : 0;
         if (wait > 0) {
             enqueueWithin(new Outgoing(id, request, shown), wait);
         } else {
@@ -208,7 +208,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
         int start = out.size();
         Envelopes.writeRequest(item.id(), item.request(), item.shown(), out);
         encodedBytes += out.size() - start;
-        if (item.request() instanceof Request.Append) {
+        if (item.request() instanceof Request.Write) {
             pace.sent(item.id(), System.nanoTime());
         }
     }

@@ -99,17 +99,35 @@ public final class Appends implements HostedShard.Listener {
         if (!append.isStillAllowed()) {
             return;
         }
-        if (shard.isDropped() || !shard.replica.takesProposals()) {
+        PendingAppend before = append.awaited();
+        if (before != null && before.isAnswered()) {
+            append.answer(Reply.Failure.SKIPPED);
+        } else if (shard.isDropped() || !shard.replica.takesProposals()) {
             redirect(append);
-        } else if (isLookedUp(append) && !isRepeat(append) && !isFrozen(append)) {
+        } else if (isLookedUp(append) && !waitsFor(before, append) && !isRepeat(append) && !isFrozen(append)) {
             PendingAppend newest = proposals.newest(append.unsequenced.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
                 admit(append, newest, version);
+            } else if (before != null) {
+                retryAfter(before, append);
             } else {
                 conflict(append, newest);
             }
         }
+    }
+
+    /**
+     * An entry commits only with those before it in its term, so a batch's append may be proposed behind one that is
+     * still open. Any other success has to wait for that one's.
+     */
+    private boolean waitsFor(@Nullable PendingAppend before, PendingAppend append) {
+        if (before == null || (Objects.requireNonNull(before.position).term() == shard.replica.term()
+                && !lookup(append).repeats())) {
+            return false;
+        }
+        retryAfter(before, append);
+        return true;
     }
 
     /** If so, the append is dealt with. A deposed leader may not know that its events are stored, so it proves itself first. */
@@ -335,6 +353,11 @@ public final class Appends implements HostedShard.Listener {
             if (append.tenant != null) {
                 set.fairQueue.proposed(append.tenant, lane, append.bytes);
             }
+            PendingAppend next = append.takeNext(loop);
+            if (next != null) {
+                next.follows = append;
+                loop.later(() -> submit(next));
+            }
         }
     }
 
@@ -355,6 +378,7 @@ public final class Appends implements HostedShard.Listener {
                 return;
             }
             PendingAppend append = release();
+            append.committed = true;
             set.failureDetector.score.meter.committed(append.proposedAt);
             loop.counters.add(Counters.Kind.APPENDS, 1);
             if (append.tenant != null) {

@@ -31,6 +31,10 @@ abstract class Pending {
         }
     }
 
+    final boolean isAnswered() {
+        return answered;
+    }
+
     final void refuse(ErrorCode code, String message) {
         answer(Reply.Failure.of(code, message));
     }

@@ -40,6 +40,13 @@ public final class PendingAppend extends Pending {
     long proposedAt;
     @Nullable
     LogPosition position;
+    boolean committed;
+    /** In a batch, the next append to the same stream, until that starts. */
+    @Nullable
+    PendingAppend next;
+    /** In a batch, the previous append to the same stream, if it had only been proposed when this one started. */
+    @Nullable
+    PendingAppend follows;
 
     /** One of the node's own. */
     public PendingAppend(LoopView loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
@@ -65,6 +72,23 @@ public final class PendingAppend extends Pending {
         bytesPerSecond = Math.ceilDiv(owner.bytesPerSecond(),
                 PositionSaves.isSave(unsequenced) ? 1 : owner.shards().width());
         deadline = loop.platform.nanos() + loop.timeouts.request();
+    }
+
+    /** Hands over {@link #next}, whose time starts now. */
+    @Nullable
+    PendingAppend takeNext(LoopView loop) {
+        PendingAppend taken = next;
+        next = null;
+        if (taken != null) {
+            taken.deadline = loop.platform.nanos() + loop.timeouts.request();
+        }
+        return taken;
+    }
+
+    /** The append that this one must follow, unless that has committed. */
+    @Nullable
+    PendingAppend awaited() {
+        return follows == null || follows.committed ? null : follows;
     }
 
     /** By this node's directory as it is now. A frozen tenant's readers can still save their positions. */

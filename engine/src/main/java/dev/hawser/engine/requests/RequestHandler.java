@@ -106,7 +106,7 @@ public final class RequestHandler {
         } catch (RuntimeException | InternalError unexpected) {
             Reply.Failure refusal = loop.requestFailed(unexpected);
             // A mapping's fault is thrown some time after the access, so an append may be on its way by then.
-            reply.accept(request instanceof Request.Append
+            reply.accept(request instanceof Request.Write
                     ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
                     : refusal);
         }
@@ -153,7 +153,7 @@ public final class RequestHandler {
             return;
         }
         String name = switch (request) {
-            case Request.Append append -> append.tenant();
+            case Request.Write write -> write.tenant();
             case Request.Read read -> read.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
@@ -194,6 +194,7 @@ public final class RequestHandler {
     private static boolean allows(Credential credential, Request request) {
         return switch (request) {
             case Request.Append append -> credential.mayAppend(append.tenant(), append.stream());
+            case Request.Batch batch -> credential.mayWrite(batch.tenant());
             case Request.Read read -> credential.mayRead(read.tenant());
             case Request.Streams streams -> credential.mayRead(streams.tenant());
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
@@ -231,7 +232,7 @@ public final class RequestHandler {
     private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, Permit permit,
             Consumer<Reply> reply) {
         return switch (request) {
-            case Request.Append append -> append(append, Objects.requireNonNull(tenant), reservation, permit, reply);
+            case Request.Write write -> write(write, Objects.requireNonNull(tenant), reservation, permit, reply);
             case Request.Read read -> read(read, Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Feed feed ->
@@ -244,13 +245,16 @@ public final class RequestHandler {
         };
     }
 
-    private @Nullable Reply append(Request.Append append, Tenant tenant, Reservation reservation, Permit permit,
+    private @Nullable Reply write(Request.Write write, Tenant tenant, Reservation reservation, Permit permit,
             Consumer<Reply> reply) {
-        Reply.Failure problem = Limits.check(append);
+        Reply.Failure problem = switch (write) {
+            case Request.Append append -> Limits.check(append);
+            case Request.Batch batch -> PendingBatch.problem(batch, tenant);
+        };
         if (problem != null) {
             return problem;
         }
-        int id = tenant.shards().shardOf(append.stream());
+        int id = tenant.shards().shardOf(write.stream());
         HostedShard shard = shards.get(id);
         if (shard == null) {
             return shards.misrouted(id);
@@ -266,21 +270,28 @@ public final class RequestHandler {
         if (diskStuck) {
             return DISK_STUCK;
         }
-        long bytes = Footprint.of(append);
+        long bytes = Footprint.of(write);
         Reply.Failure refusal = admission.admit(Payer.tenant(tenant.name()), Appends.of(shard).lane, reservation, bytes,
                 loop.platform.nanos());
         if (refusal != null) {
             return refusal;
         }
-        PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, permit, reply);
+        switch (write) {
+            case Request.Append append -> start(shard, new PendingAppend(loop, append, tenant, bytes, permit, reply));
+            case Request.Batch batch ->
+                new PendingBatch(loop, batch, reply, append -> start(shard, append)).start(tenant, permit);
+        }
+        return null;
+    }
+
+    private void start(HostedShard shard, PendingAppend pending) {
         try {
             pending.lookup = AppendLookup.ahead(shards.histories().local, shard, pending.unsequenced);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
-            return null;
+            return;
         }
         arrivals.add(shard, pending);
-        return null;
     }
 
     private @Nullable Reply read(Request.Read read, Tenant tenant, PendingRead pending) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record PayerRules(Directory directory) {
     public Payer of(Request request) {
         return of(request.key(), switch (request) {
-            case Request.Append append -> append.tenant();
+            case Request.Write write -> write.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
             case Request.Streams streams -> streams.tenant();

@@ -84,6 +84,8 @@ public final class SlowRequests {
         return switch (request) {
             case Request.Append append -> "append" + names(append.tenant(), append.stream()) + outcome
                     + trace(append.events().stream().findFirst().map(Event::metadataText).orElse(null));
+            case Request.Batch batch ->
+                "batch tenant=" + quote(batch.tenant()) + " appends=" + batch.appends().size() + outcome;
             case Request.Read read -> "read" + names(read.tenant(), read.stream()) + outcome;
             default -> request.getClass().getSimpleName() + outcome;
         };

@@ -79,6 +79,8 @@ final class FalseReplies {
             case Request.Append append -> new Reply.Appended(
                     world.history.stream(append.tenant(), append.stream()).size() + append.events().size(), "token",
                     append.events().size());
+            case Request.Batch batch -> new Reply.Batch(IntStream.range(0, batch.appends().size())
+                    .mapToObj(place -> plausible(batch.item(place))).toList());
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, "token", 1);
             case Request.Feed feed -> new Reply.FeedPage(List.of(), feed.after(), false);
             case Request.Streams _ -> new Reply.Streams(List.of(), false);

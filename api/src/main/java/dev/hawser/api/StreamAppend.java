@@ -1,0 +1,29 @@
+package dev.hawser.api;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * One stream's part of a call that appends to several.
+ *
+ * @param expectedVersion 0 for an empty stream, or {@link Request.Append#ANY_VERSION}
+ */
+public record StreamAppend(String stream, long expectedVersion, List<Event> events) {
+    /** At any version. */
+    public StreamAppend(String stream, List<Event> events) {
+        this(stream, Request.Append.ANY_VERSION, events);
+    }
+
+    /** Laid out as a stored section is, so that a node can copy it and write the first version over the expected one. */
+    public void write(WireWriter out) {
+        out.i64(expectedVersion).string(stream).list(events, Event::write);
+    }
+
+    public static StreamAppend read(WireReader in) {
+        long expected = in.i64();
+        WireReader.require(expected >= Request.Append.ANY_VERSION && expected < WireReader.MAX_NUMBER,
+                "bad expected version");
+        return new StreamAppend(in.string(), expected, in.list(Limits.APPEND_EVENTS, Event::read));
+    }
+}
