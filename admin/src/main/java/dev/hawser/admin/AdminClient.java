@@ -295,10 +295,11 @@ public final class AdminClient {
         return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
     }
 
-    public CompletableFuture<Answers<byte[]>> declareLost(Collection<Integer> nodes, List<LostDisk> statements) {
+    public CompletableFuture<Answers<byte[]>> declareLost(Collection<Integer> nodes,
+            IntFunction<List<LostDisk>> statementsFor) {
         HawserClient brief = patientFor(nodes);
-        byte[] body = new WireWriter().list(statements, LostDisk::write).toBytes();
-        return Answers.of(nodes, node -> brief.callAsync(node, LOST_DISKS, body));
+        return Answers.of(nodes, node -> brief.callAsync(node, LOST_DISKS,
+                new WireWriter().list(statementsFor.apply(node), LostDisk::write).toBytes()));
     }
 
     /** Has each node give up what its bundle knows of the directory past this position, and perhaps its copy, and restart. */

@@ -177,6 +177,12 @@ public final class ClusterStatus {
         return !reports.containsKey(node) && !isHeardByPeers(node);
     }
 
+    /** Whether every peer of the node that answered finds it unreachable. */
+    public boolean isMissedByAll(int node) {
+        return topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
+                .allMatch(peer -> peer.unreachable().contains(node));
+    }
+
     /** The shard's silent voters, if {@code node lost} for them is all that it needs to elect a leader; otherwise none. */
     public List<Integer> couldGoOnWithout(ShardStatus shard) {
         List<Integer> gone = shard.voters().stream().filter(node -> !shard.replicas().containsKey(node)).toList();

@@ -51,7 +51,7 @@ final class AckTracker {
             seats[seat * WORDS + NODE] = seated.get(seat).node();
             seats[seat * WORDS + SEATED_INCARNATION_ID] = seated.get(seat).incarnationId();
         }
-        quorum = new Quorum(log.configuration(), LostMembers.onRecord(log));
+        quorum = new Quorum(log.configuration(), LostMembers.ofLastElection(log));
     }
 
     /** The same acks, counted in the chain's newest configuration. */

@@ -22,6 +22,8 @@ final class Candidate {
     private final Replica replica;
     private final Host host;
     private final Map<Integer, Vote> votes = new TreeMap<>();
+    /** For each voter that has kept its disk, the members that it has been told are lost. */
+    private final Map<Integer, List<Integer>> told = new TreeMap<>();
     /** For each member that has refused its vote, whom it has voted for, or 0. */
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     /** Those whose pre-votes showed that their votes count in no majority. One that is catching up is slow to send it. */
@@ -51,7 +53,7 @@ final class Candidate {
         voteForSelf();
     }
 
-    void count(Ballot voted, Vote vote) {
+    void count(Ballot voted, Vote vote, List<Integer> toldLost) {
         if (voted.asBinding().equals(ballot.asBinding()) && !counts(vote)) {
             uncounted.add(vote.seal().node());
         }
@@ -60,8 +62,9 @@ final class Candidate {
             return;
         }
         votes.put(vote.seal().node(), vote);
-        List<LostDisk> lost = replica.lostMembers.inForce().stream().filter(each -> !votes.containsKey(each.node()))
-                .toList();
+        told.put(vote.seal().node(),
+                vote.incarnation().recoveryStatus() == RecoveryStatus.EMPTY ? List.of() : toldLost);
+        List<LostDisk> lost = replica.lostMembers.inForce().stream().filter(each -> mayGoWithout(each.node())).toList();
         List<Vote> electing = new Quorum(replica.electors(), lost).electing(votes.values(), host.peers());
         if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
@@ -73,6 +76,7 @@ final class Candidate {
             host.elections().began(replica.shard, cause, replica.leader());
             ballot = ballot.asBinding();
             votes.clear();
+            told.clear();
             Roles.wonPreVotes(replica, proof, this);
             voteRequest(proof);
             host.afterSync(this::voteForSelf);
@@ -80,6 +84,12 @@ final class Candidate {
             host.elections().won(cause);
             Roles.wonVotes(replica, proof);
         }
+    }
+
+    /** A recovery since the statement would have restarted one of any majority that was told. */
+    private boolean mayGoWithout(int member) {
+        return !votes.containsKey(member)
+                && replica.electionQuorum().isMajority(voter -> told.getOrDefault(voter, List.of()).contains(member));
     }
 
     /**
@@ -145,6 +155,7 @@ final class Candidate {
 
     private void voteForSelf() {
         Ballot voted = ballot;
-        Voter.sign(replica, voted, replica.incarnationState().voiceFor(voted), vote -> count(voted, vote));
+        Voter.sign(replica, voted, replica.incarnationState().voiceFor(voted),
+                vote -> count(voted, vote, replica.lostMembers.nodes()));
     }
 }

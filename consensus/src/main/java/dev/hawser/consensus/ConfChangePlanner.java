@@ -3,7 +3,6 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
-import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.trust.Membership;
 import java.util.List;
@@ -12,7 +11,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out a leader's next configuration. It seats restarted members once they have caught up, unseats lost ones, writes retired keys'
+ * Works out a leader's next configuration. It seats restarted members once they have caught up, writes retired keys'
  * floors into the log, and takes a move one step on: new nodes as learners, then a joint configuration, then the new
  * voters alone.
  */
@@ -22,7 +21,6 @@ final class ConfChangePlanner {
     private final Configuration current;
     private final IntFunction<@Nullable Progress> progressByNode;
     private final boolean mayStep;
-    private final List<LostDisk> lost;
 
     /** {@code mayStep} is whether the current configuration, and an entry of this term, are committed. */
     ConfChangePlanner(Replica replica, IntFunction<@Nullable Progress> progressByNode, boolean mayStep) {
@@ -31,7 +29,6 @@ final class ConfChangePlanner {
         this.mayStep = mayStep;
         membership = replica.host.membership();
         current = replica.log.configuration();
-        lost = replica.lostMembers.inForce();
     }
 
     /** Returns the current configuration if there is nothing to change. */
@@ -114,8 +111,6 @@ final class ConfChangePlanner {
         }
         if (node == replica.host.self()) {
             incarnationId = replica.incarnation().incarnationId();
-        } else if (lost.stream().anyMatch(each -> each.node() == node)) {
-            incarnationId = 0;
         }
         // A leader that wrote its own key's retirement could seal nothing after it, so it leaves that to the next.
         boolean ownKey = node == replica.host.self() && membership.keyFloor(node) > replica.host.keyRank();

@@ -81,7 +81,7 @@ final class ConfChangeSchedule {
     }
 
     static boolean isShortOfCopies(Replica replica) {
-        return replica.quorum().hasLostMembers() || !replica.quorum().isEveryone(replica.host.peers()::healthy);
+        return !replica.quorum().isEveryone(replica.host.peers()::healthy);
     }
 
     void reportSettled() {

@@ -168,7 +168,7 @@ final class ElectionTimer {
 
     void onVoteResponse(Message.VoteResponse voteResponse) {
         if (campaign != null) {
-            campaign.count(voteResponse.ballot(), voteResponse.vote());
+            campaign.count(voteResponse.ballot(), voteResponse.vote(), voteResponse.lost());
         }
     }
 

@@ -36,7 +36,8 @@ public final class Eligibility {
         Peers peers = host.peers();
         Quorum quorum = replica.electionQuorum();
         return mayStand(replica) && peers.healthy(host.self()) && quorum.isMajority(peers::healthy)
-                && (!mayBeOld(replica) || quorum.isEveryone(peers::reachable) || anyIsVouchedFor(replica))
+                && (!mayBeOld(replica) || replica.lostMembers.isEveryoneLeft(peers::reachable)
+                        || anyIsVouchedFor(replica))
                 && witnesses(replica).stream().allMatch(peers::reachable)
                 && (opensHistory(replica) || host.mayGoOnFrom(replica));
     }

@@ -107,15 +107,13 @@ final class Leader implements Role {
                     ? AppendRules.opening(AppendRules.electors(log.configuration(), proof.ballot(), host.membership()),
                             proof)
                     : schedule.next();
-            ElectionCertificate shown = opening ? proof : proof.withLost(replica.lostMembers.inForce());
-            boolean changes = opening || !configuration.equals(log.configuration())
-                    || !LostMembers.onRecord(log).containsAll(shown.lost());
+            boolean changes = opening || !configuration.equals(log.configuration());
             if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
                 if (head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
                 }
-                seal(next(new ControlEntry(configuration, host.membership().version(), shown, archived)));
+                seal(next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
             }
         }
     }
@@ -253,7 +251,7 @@ final class Leader implements Role {
         }
     }
 
-    void reviewConfiguration() {
+    private void reviewConfiguration() {
         configurationDue = true;
         replica.flushSoon();
     }

@@ -5,13 +5,12 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.LostDisk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
- * The members that a replica may go on without, because an operator has signed that their disks are gone. The statement is
- * handed to the running replicas. Their leader vacates the member's seat, and repeats the statement in each control entry, so it
- * outlasts restarts. It ends when the member has a seat again. See {@code journal/lost-members.md}.
+ * The members that a replica may go on without, because an operator has signed that their disks are gone. A statement lives
+ * only in the memory of the replica that was handed it, so no old disk has one. It also ends when the member is heard or seated again.
+ * See {@code journal/lost-members.md}.
  */
 public final class LostMembers {
     /** A statement is about the seat and the generation that the replica knew of when it came. */
@@ -29,31 +28,33 @@ public final class LostMembers {
         LostMembers members = replica.lostMembers;
         members.handed.removeIf(each -> each.lost.node() == lost.node());
         members.handed.add(new Handed(lost, members.seatedId(lost), members.settledGeneration()));
-        if (replica.role() instanceof Leader leader) {
-            leader.reviewConfiguration();
-        }
     }
 
-    /** Those in a log's newest control entry. */
-    static List<LostDisk> onRecord(RaftLog log) {
+    /** Those that the log's last election went without, while every seat is as it left them. One seated since may be an old disk. */
+    static List<LostDisk> ofLastElection(RaftLog log) {
         ControlEntry newest = log.activeConfiguration().control();
-        return newest == null || newest.proof().lost().isEmpty()
-                ? List.of()
-                : newest.proof().lost().stream().filter(lost -> newest.configuration().seats(lost.node(), 0)).toList();
+        if (newest == null || newest.proof().lost().isEmpty()) {
+            return List.of();
+        }
+        Configuration seats = newest.configuration();
+        boolean unchanged = seats.electorate().equals(newest.proof().ballot().electorate())
+                && seats.equals(AppendRules.opening(seats, newest.proof()));
+        return unchanged ? newest.proof().lost() : List.of();
     }
 
-    /** Those for this replica's next election or control entry. A member that can be heard speaks for itself. */
+    /** Those for this replica's next election. */
     List<LostDisk> inForce() {
         forgetEnded();
-        Map<Integer, LostDisk> byNode = new TreeMap<>();
-        // A log that lacks a move or a recovery may also lack the member's return.
-        if (!replica.isSuperseded() && replica.log.history().equals(replica.history())) {
-            onRecord(replica.log).forEach(lost -> byNode.put(lost.node(), lost));
-        }
-        handed.forEach(each -> byNode.putIfAbsent(each.lost.node(), each.lost));
-        byNode.keySet()
-                .removeIf(node -> replica.host.peers().reachable(node) || replica.electors().member(node) == null);
-        return List.copyOf(byNode.values());
+        return handed.stream().map(Handed::lost).filter(lost -> replica.electors().isVoter(lost.node())).toList();
+    }
+
+    List<Integer> nodes() {
+        return handed.isEmpty() ? List.of() : inForce().stream().map(LostDisk::node).toList();
+    }
+
+    /** Whether every voter is one of these, or lost. */
+    boolean isEveryoneLeft(IntPredicate present) {
+        return replica.electionQuorum().isEveryone(node -> present.test(node) || nodes().contains(node));
     }
 
     void forgetEnded() {

@@ -37,7 +37,7 @@ final class PassOver {
         lastBeforeTerm = proof.ballot().last().index();
         electedAt = host.now();
         unblockedAt = electedAt;
-        needed = replica.quorum().isEveryone(electors::contains);
+        needed = new Quorum(replica.log.configuration(), proof.lost()).isEveryoneLeft(electors::contains);
     }
 
     boolean isNeeded() {
@@ -91,7 +91,7 @@ final class PassOver {
 
     private boolean waitsForFullMembers() {
         Quorum quorum = replica.quorum();
-        return !replica.log.configurationIsCommitted() && quorum.isEveryone(host.peers()::healthy)
+        return !replica.log.configurationIsCommitted() && replica.lostMembers.isEveryoneLeft(host.peers()::healthy)
                 && quorum.isMajority(this::holdsConfiguration)
                 && !quorum.confirms(node -> isFull(node) ? null : incarnation(node), host.peers());
     }

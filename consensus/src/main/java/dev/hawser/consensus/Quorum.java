@@ -92,7 +92,7 @@ final class Quorum {
 
     /** The rule itself, for sets of seats. */
     boolean isMet(int counted, int present, int lostData) {
-        return isMajority(counted) || (isEveryone(present) && isMajority(~(lostData | lost)));
+        return isMajority(counted) || (isEveryone(present | lost) && isMajority(~(lostData | lost)));
     }
 
     /**
@@ -107,13 +107,13 @@ final class Quorum {
         return isMajority(seats(member -> nodes.test(member.node())));
     }
 
-    boolean hasLostMembers() {
-        return lost != 0;
+    boolean isEveryone(IntPredicate nodes) {
+        return isEveryone(seats(member -> nodes.test(member.node())));
     }
 
     /** Whether these are all the voters but the lost ones. */
-    boolean isEveryone(IntPredicate nodes) {
-        return isEveryone(seats(member -> nodes.test(member.node())));
+    boolean isEveryoneLeft(IntPredicate nodes) {
+        return isEveryone(lost | seats(member -> nodes.test(member.node())));
     }
 
     private boolean isMajority(int seats) {
@@ -122,7 +122,7 @@ final class Quorum {
     }
 
     private boolean isEveryone(int seats) {
-        return ((voters | incoming) & ~(seats | lost)) == 0;
+        return ((voters | incoming) & ~seats) == 0;
     }
 
     private int seatsOfVotes(List<Vote> votes) {

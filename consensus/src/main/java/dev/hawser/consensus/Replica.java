@@ -23,6 +23,7 @@ import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -519,7 +520,7 @@ public final class Replica {
     }
 
     Quorum electionQuorum() {
-        return new Quorum(electors(), lostMembers.inForce());
+        return isSuperseded() ? new Quorum(electors(), List.of()) : quorum();
     }
 
     public int shard() {

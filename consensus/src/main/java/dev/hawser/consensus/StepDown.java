@@ -57,7 +57,7 @@ final class StepDown {
         if (quorum.confirms(this::reachableIncarnation, peers)) {
             quorateAt = host.now();
         }
-        boolean hopeful = (quorum.isEveryone(peers::reachable) && !leader.passOver.wouldHelpANewTerm())
+        boolean hopeful = (quorum.isEveryoneLeft(peers::reachable) && !leader.passOver.wouldHelpANewTerm())
                 || host.now() - electedAt < host.timing().patience();
         return host.now() - quorateAt < (hopeful ? host.timing().patience() * 4 : host.timing().failure());
     }

@@ -9,6 +9,7 @@ import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.Vote;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,9 @@ final class Voter {
         }
         Host host = replica.host;
         Incarnation incarnation = replica.incarnationState().voiceFor(ballot);
+        List<Integer> lost = replica.lostMembers.nodes();
         Consumer<Vote> grant = vote -> host.send(ballot.candidate(),
-                new Message.VoteResponse(replica.shard, ballot, vote));
+                new Message.VoteResponse(replica.shard, ballot, vote, lost));
         if (!ballot.preVote()) {
             // Never twice, even for the same node: it may have restarted from an old disk and forgotten that it won.
             if (replica.hardState().votedFor() == 0 && replica.leader() == 0 && isUpToDate(voteRequest, replica.log)) {

@@ -13,18 +13,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Searches every order of recoveries, lost disks, disks that turn up again, restarts and vouches in one small shard. Histories
+ * Searches every order of recoveries, lost disks, disks that turn up again, restarts, vouches and statements of loss in one small shard. Histories
  * exchange nothing, so it takes from {@link RestartModel} what happens inside one: a quorum commits on the newest log that it has.
  * The command may die after any founder.
  */
 final class RecoveryModel {
     /** What a change of history requires. A search can leave any of them out. */
     enum Rule {
-        HISTORIES_ARE_APART, A_MAJORITY_IS_HALTED, ONLY_THE_CHOSEN_LOG_STANDS, THE_OTHER_IS_SERVED_BY_A_MAJORITY, THE_OTHER_HAS_COMMITTED, THE_OTHER_NAMES_THIS_ONE, NO_MAJORITY_HOLDS_THIS_ONE
+        HISTORIES_ARE_APART, A_MAJORITY_IS_HALTED, ONLY_THE_CHOSEN_LOG_STANDS, THE_OTHER_IS_SERVED_BY_A_MAJORITY, THE_OTHER_HAS_COMMITTED, THE_OTHER_NAMES_THIS_ONE, NO_MAJORITY_HOLDS_THIS_ONE, A_RESTART_ENDS_A_STATEMENT, A_MAJORITY_WAS_TOLD
     }
 
-    /** How often each thing may happen. A disk that is lost or put back uses up one of {@code disks}. */
-    record Bounds(int nodes, int recoveries, int disks, int commits, int restarts) {}
+    /** How often each thing may happen. A disk that is lost or put back uses up one of {@code disks}. The first {@code lost} nodes are declared lost at the start, wrongly. */
+    record Bounds(int nodes, int recoveries, int disks, int commits, int restarts, int lost) {}
 
     /** {@code rejoined} is whether any replica set a log aside for another history. */
     record Result(long states, boolean rejoined, boolean safe) {}
@@ -33,10 +33,14 @@ final class RecoveryModel {
         EMPTY, UNVERIFIED, VOUCHED, RECOVERED
     }
 
-    /** A disk is {@code bad} from when it is lost or put back until it has caught up. */
-    private record Disk(int history, int log, Status status, boolean bad) {
-        Disk restarted() {
-            return new Disk(history, log, status == Status.EMPTY ? status : Status.UNVERIFIED, bad);
+    /** A disk is {@code bad} from when it is lost or put back until it has caught up. Its replica may have been {@code told} which nodes are lost. */
+    private record Disk(int history, int log, Status status, boolean bad, boolean told) {
+        Disk(int history, int log, Status status, boolean bad) {
+            this(history, log, status, bad, false);
+        }
+
+        Disk asBad() {
+            return new Disk(history, log, status, true, told);
         }
     }
 
@@ -80,6 +84,7 @@ final class RecoveryModel {
     private final Bounds bounds;
     private final Set<Rule> rules;
     private final int everyone;
+    private final int declared;
     private final Set<String> seen = new HashSet<>();
     private final Deque<State> open = new ArrayDeque<>();
     private boolean rejoined;
@@ -89,12 +94,17 @@ final class RecoveryModel {
         this.bounds = bounds;
         this.rules = rules;
         everyone = (1 << bounds.nodes) - 1;
+        declared = (1 << bounds.lost) - 1;
     }
 
     /** At the start every node has the first entry, and a copy of its disk on the shelf. */
     static Result search(Bounds bounds, Set<Rule> rules) {
         RecoveryModel model = new RecoveryModel(bounds, rules);
-        model.reach(new State(Collections.nCopies(bounds.nodes, new Disk(0, 1, Status.RECOVERED, false)),
+        model.reach(new State(
+                IntStream.range(0, bounds.nodes)
+                        .mapToObj(node -> new Disk(0, 1, Status.RECOVERED, node < bounds.lost,
+                                bounds.lost > 0 && node >= bounds.lost))
+                        .toList(),
                 Collections.nCopies(bounds.nodes, new Disk(0, 1, Status.UNVERIFIED, true)),
                 List.of(new Entry(0, 0), new Entry(0, 0)), List.of(new History(0, 0, 0)), 0, 0, false));
         while (model.safe && !model.open.isEmpty()) {
@@ -116,9 +126,14 @@ final class RecoveryModel {
         }
     }
 
+    private Disk restarted(Disk disk) {
+        return new Disk(disk.history, disk.log, disk.status == Status.EMPTY ? disk.status : Status.UNVERIFIED, disk.bad,
+                disk.told && !rules.contains(Rule.A_RESTART_ENDS_A_STATEMENT));
+    }
+
     /** A disk that is taken out goes on the shelf, and may turn up later. */
     private void disturb(State s, int node) {
-        Disk disk = s.disks.get(node).restarted();
+        Disk disk = restarted(s.disks.get(node));
         if (s.restarts < bounds.restarts) {
             reach(new State(changed(s.disks, 1 << node, _ -> disk), s.shelf, s.entries, s.histories, s.diskFaults,
                     s.restarts + 1, s.broken));
@@ -126,7 +141,7 @@ final class RecoveryModel {
         for (Disk other : s.diskFaults < bounds.disks ? List.of(BLANK, s.shelf.get(node)) : List.<Disk>of()) {
             List<Disk> disks = changed(s.disks, 1 << node, _ -> other);
             reach(new State(disks,
-                    changed(s.shelf, 1 << node, _ -> new Disk(disk.history, disk.log, disk.status, true)),
+                    changed(s.shelf, 1 << node, _ -> disk.asBad()),
                     s.entries, s.histories, s.diskFaults + 1, s.restarts,
                     s.broken || isMajority(s.with(disks).nodes(Disk::bad))));
         }
@@ -139,7 +154,11 @@ final class RecoveryModel {
         int counting = s.nodes(disk -> disk.status.compareTo(disk.bad ? Status.VOUCHED : Status.UNVERIFIED) >= 0);
         boolean quorum = isMajority(nodes & counting)
                 || (nodes == everyone && isMajority(s.nodes(disk -> disk.status != Status.EMPTY)));
-        if (s.lastCommit() > bounds.commits || !quorum
+        int intact = nodes & s.nodes(disk -> disk.status != Status.EMPTY);
+        int told = intact & s.nodes(Disk::told);
+        boolean goesWithout = nodes == (everyone & ~declared) && isMajority(intact) && told != 0
+                && !breaks(Rule.A_MAJORITY_WAS_TOLD, isMajority(told));
+        if (s.lastCommit() > bounds.commits || !(quorum || goesWithout)
                 || breaks(Rule.HISTORIES_ARE_APART, s.of(nodes).allMatch(disk -> disk.history == leader.history))
                 || breaks(Rule.ONLY_THE_CHOSEN_LOG_STANDS, s.holds(leader.log, history.from))) {
             return;
@@ -148,11 +167,15 @@ final class RecoveryModel {
         boolean opens = s.entries.stream().noneMatch(entry -> entry.history == leader.history);
         safe &= s.holds(leader.log, history.from)
                 && (s.broken || s.holds(leader.log, s.lastCommit()) || (opens && history.after == s.lastCommit()));
+        // However many disks are bad, no statement from before a recovery helps to undo it.
+        safe &= quorum || !s.replaces(s.entries.getLast().history, leader.history);
         // If a put-back has revived a replaced history, the disks of its successor are the ones that are out of place.
         List<Disk> others = changed(s.disks, s.nodes(disk -> s.broken && s.replaces(disk.history, leader.history)),
-                disk -> new Disk(disk.history, disk.log, disk.status, true));
+                Disk::asBad);
         reach(new State(
-                changed(others, nodes, _ -> new Disk(leader.history, s.entries.size(), Status.RECOVERED, false)),
+                changed(others, nodes,
+                        disk -> new Disk(leader.history, s.entries.size(), Status.RECOVERED, false,
+                                disk.told && (nodes & declared) == 0)),
                 s.shelf, plus(s.entries, new Entry(leader.log, leader.history)), s.histories, s.diskFaults, s.restarts,
                 false));
     }
@@ -165,7 +188,7 @@ final class RecoveryModel {
         int id = s.histories.size();
         int known = s.of(halted).mapToInt(disk -> 1 << disk.history | s.histories.get(disk.history).replaces)
                 .reduce(1, (a, b) -> a | b);
-        List<Disk> stopped = changed(s.disks, halted, Disk::restarted);
+        List<Disk> stopped = changed(s.disks, halted, this::restarted);
         s.of(halted).map(Disk::log).distinct().forEach(from -> {
             for (int handed = halted; handed > 0; handed = (handed - 1) & halted) {
                 State next = new State(
@@ -207,11 +230,12 @@ final class RecoveryModel {
         return !met && rules.contains(rule);
     }
 
-    /** Nodes are alike, so their order does not matter. Nor does the shelf, once no more disks may change. */
+    /** Nodes differ only in being declared lost, so their order does not matter. Nor does the shelf, once no more disks may change. */
     private void reach(State s) {
         StringBuilder key = new StringBuilder().append(s.diskFaults).append(s.restarts).append(s.broken ? 1 : 0);
         IntStream.range(0, bounds.nodes)
-                .mapToObj(node -> key(s.disks.get(node)) + (s.diskFaults < bounds.disks ? key(s.shelf.get(node)) : ""))
+                .mapToObj(node -> (declared >> node & 1) + key(s.disks.get(node))
+                        + (s.diskFaults < bounds.disks ? key(s.shelf.get(node)) : ""))
                 .sorted().forEach(key::append);
         s.entries.forEach(entry -> key.append(entry.parent).append(entry.history));
         s.histories.forEach(
@@ -222,7 +246,8 @@ final class RecoveryModel {
     }
 
     private static String key(Disk disk) {
-        return "" + disk.history + disk.log + disk.status.name().charAt(0) + (disk.bad ? 1 : 0);
+        return "" + disk.history + disk.log + disk.status.name().charAt(0) + (disk.bad ? 1 : 0)
+                + (disk.told ? "t" : "");
     }
 
     private boolean isMajority(int nodes) {

@@ -14,11 +14,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Searches {@link RecoveryModel} with every rule, and without each. {@code -Dlarge=true} adds the longer searches. */
 class RecoveryModelTest {
-    private static final Bounds FOUR_DISKS = new Bounds(3, 1, 4, 3, 1);
+    private static final Bounds FOUR_DISKS = new Bounds(3, 1, 4, 3, 1, 0);
+    private static final Bounds ONE_LOST = new Bounds(3, 1, 2, 3, 1, 1);
 
     static Stream<Bounds> searches() {
-        Stream<Bounds> large = Stream.of(new Bounds(3, 2, 3, 3, 0), new Bounds(5, 1, 3, 3, 1));
-        return Stream.concat(Stream.of(FOUR_DISKS, new Bounds(3, 2, 2, 3, 0), new Bounds(5, 1, 2, 3, 0)),
+        Stream<Bounds> large = Stream.of(new Bounds(3, 2, 3, 3, 0, 0), new Bounds(5, 1, 3, 3, 1, 0),
+                new Bounds(5, 1, 2, 2, 0, 1));
+        return Stream.concat(
+                Stream.of(FOUR_DISKS, new Bounds(3, 2, 2, 3, 0, 0), new Bounds(5, 1, 2, 3, 0, 0), ONE_LOST,
+                        new Bounds(5, 1, 1, 2, 0, 2)),
                 Boolean.getBoolean("large") ? large : Stream.empty());
     }
 
@@ -32,6 +36,10 @@ class RecoveryModelTest {
     @ParameterizedTest
     @EnumSource
     void eachRuleIsNeeded(Rule rule) {
-        assertFalse(RecoveryModel.search(FOUR_DISKS, EnumSet.complementOf(EnumSet.of(rule))).safe());
+        Bounds bounds = switch (rule) {
+            case A_RESTART_ENDS_A_STATEMENT, A_MAJORITY_WAS_TOLD -> ONE_LOST;
+            default -> FOUR_DISKS;
+        };
+        assertFalse(RecoveryModel.search(bounds, EnumSet.complementOf(EnumSet.of(rule))).safe());
     }
 }

@@ -26,8 +26,10 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -55,6 +57,10 @@ public final class Samples {
             @Override
             public void sent(Boot from, int to, Message message) {
                 values.add(new Frame(world.cluster(), List.of(message)));
+                if (message instanceof Message.VoteResponse vote) {
+                    values.add(new Frame(world.cluster(),
+                            List.of(new Message.VoteResponse(vote.shard(), vote.ballot(), vote.vote(), List.of(3)))));
+                }
                 if (message instanceof Message.Deltas deltas) {
                     values.addAll(deltas.deltas());
                     deltas.deltas().forEach(delta -> values
@@ -101,8 +107,9 @@ public final class Samples {
                 world.keys.authority(0));
         HardState entering = HardState.entering(record, false);
         values.add(entering);
-        LostDisk lost = LostDisk.sign(world.cluster(), 0, world.keys.authority(0), 3);
-        values.add(entering.withVote(entering.proof().withLost(List.of(lost)), 0));
+        LostDisk lost = LostDisk.sign(world.cluster(), 0, world.keys.authority(0), 3, 4, 5);
+        Ballot ballot = entering.proof().ballot();
+        values.add(entering.withVote(new ElectionCertificate(ballot, List.of(), List.of(lost)), 0));
         values.add(new Frame(world.cluster(),
                 List.of(new Message.InHistory(record.id(), new Message.AnnounceTerm(0, 0, entering.proof())),
                         new Message.HistoryQuery(0, 3, record.id()),

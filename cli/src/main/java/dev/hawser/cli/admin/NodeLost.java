@@ -10,9 +10,11 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.LostDisk;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -22,9 +24,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code node lost}. */
-@Command(description = "Give your word that a stopped node's disk is gone for good, so that its shards go on without it, now and after later restarts. It needs no quorum. The node counts as one of the minority of disks that a shard may lose.")
+@Command(description = "Give your word that a stopped node's disk is gone for good, so that its shards go on without it. Each running node remembers this until it restarts. It needs no quorum. The node counts as one of the minority of disks that a shard may lose.")
 public final class NodeLost extends AdminCommand {
-    /** Peers take a few seconds to miss a node that has just stopped. */
+    /** Peers take a few seconds to miss a node that has just stopped, and one that still hears it drops the statement. */
     private static final Duration UNTIL_MISSED = Duration.ofSeconds(5);
 
     record Declared(Set<Integer> lost, List<Integer> serving, List<Integer> down) {}
@@ -44,7 +46,7 @@ public final class NodeLost extends AdminCommand {
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus before = surveyUntil(admin, UNTIL_MISSED,
                 status -> !Collections.disjoint(nodes, status.reports().keySet())
-                        || nodes.stream().filter(status.topology()::hasNode).allMatch(status::isGone));
+                        || nodes.stream().filter(status.topology()::hasNode).allMatch(status::isMissedByAll));
         nodes.forEach(node -> requireGone(before, node));
         if (!before.mayLoseMembers()) {
             throw CliException.failed("this needs level 4, and the cluster is at level " + before.level()
@@ -80,12 +82,15 @@ public final class NodeLost extends AdminCommand {
         }
     }
 
-    /** A node whose disk is old or empty may refuse, and is not needed: only a shard's next leader must have the statement. */
+    /** A node whose disk is old or empty may refuse, and a shard needs only a majority to have the statement. */
     private void declare(Admin admin, ClusterStatus status) {
         Authority authority = admin.authority();
-        List<LostDisk> statements = nodes.stream()
-                .map(node -> LostDisk.sign(admin.cluster(), authority.epoch(), authority.signingKey(), node)).toList();
-        Answers<byte[]> answers = Admin.await(admin.calls().declareLost(status.reports().keySet(), statements));
+        SecureRandom random = new SecureRandom();
+        Answers<byte[]> answers = Admin.await(admin.calls().declareLost(status.reports().keySet(), told -> {
+            long boot = Objects.requireNonNull(status.reports().get(told)).boot();
+            return nodes.stream().map(node -> LostDisk.sign(admin.cluster(), authority.epoch(), authority.signingKey(),
+                    node, boot, random.nextLong())).toList();
+        }));
         answers.failed().forEach((node, why) -> terminal().note("hawser: node " + node + " did not take it: " + why));
         if (answers.given().isEmpty()) {
             throw CliException.failed("no node took the statement");

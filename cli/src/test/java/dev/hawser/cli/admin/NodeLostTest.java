@@ -16,7 +16,7 @@ class NodeLostTest {
     Path dir;
 
     @Test
-    void oneStatementServesEveryBlackoutUntilTheNodeIsBack() throws Exception {
+    void itIsAdvisedAfterEveryRestartUntilTheNodeIsBack() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 2, Map.of()); var _ = new Traffic(cluster)) {
             cluster.refused("node lost 5", "node 5 is running");
             cluster.refused("node lost 6", "there is no node 6");
@@ -29,8 +29,10 @@ class NodeLostTest {
                     cluster.ok("node lost 4 5").out().strip());
             assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": declare nodes 4-5 lost"));
 
-            cluster.stop(1, 2, 3);
-            cluster.start(1, 2, 3);
+            cluster.stop(3);
+            cluster.start(3);
+            cluster.awaitSaying("`hawser node lost 4 5`");
+            cluster.ok("node lost 4 5");
             cluster.await("the directory takes orders", () -> cluster.run("tenant create after").exit() == 0);
             cluster.emptyDisk(4);
             cluster.start(4, 5);

@@ -22,7 +22,7 @@ public final class Vouching {
     private final ShardSet shards;
     private final Proofs proofs;
     private final long boot;
-    private final Set<Long> usedIncarnationIds = new HashSet<>();
+    private final Set<Long> usedStatements = new HashSet<>();
 
     public Vouching(ShardSet shards, Flusher flusher, Proofs proofs, long boot) {
         this.shards = shards;
@@ -41,7 +41,7 @@ public final class Vouching {
             return Reply.Failure.of(ErrorCode.FORBIDDEN,
                     "the statement is not the current authority's, or not about this boot of this node");
         }
-        if (!usedIncarnationIds.add(vouch.incarnationId())) {
+        if (!usedStatements.add(vouch.incarnationId())) {
             return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
         }
         shards.host.remember(vouch);
@@ -58,8 +58,13 @@ public final class Vouching {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node's copy of the directory is below level 4");
         }
         if (statements.stream()
-                .anyMatch(lost -> lost.authority() < loop.directory.authorityFloor() || proofs.check(lost) != null)) {
-            return Reply.Failure.of(ErrorCode.FORBIDDEN, "the statement is not the current authority's");
+                .anyMatch(lost -> lost.boot() != boot || lost.authority() < loop.directory.authorityFloor()
+                        || proofs.check(lost) != null)) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN,
+                    "the statement is not the current authority's, or not for this boot of this node");
+        }
+        if (!statements.stream().map(LostDisk::nonce).allMatch(usedStatements::add)) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
         }
         for (LostDisk lost : statements) {
             shards.all().stream().filter(shard -> loop.directory.hosts(shard.id, lost.node()) && !shard.isHalted())

@@ -115,7 +115,6 @@ public final class AdminOperations {
                 (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
         operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH, (_, call) -> admin.flushArchive(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
-        // An earlier statement can be read from a log, so its signature does not show that it is meant now.
         operations.registerForAuthority(AdminClient.LOST_DISKS, (_, call) -> admin.declareLost(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANT_STATES,

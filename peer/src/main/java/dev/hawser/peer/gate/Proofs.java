@@ -18,7 +18,6 @@ import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Proofs {
     private final Membership membership;
     private final SealChecker seals;
-    /** By node, the last statement that held. Every shard of that node repeats it. */
-    private final Map<Integer, LostDisk> checkedLosses = new ConcurrentHashMap<>();
+    /** Statements that held. All the shards that one process won repeat the same one. */
+    private final Set<LostDisk> checkedLosses = ConcurrentHashMap.newKeySet();
 
     public Proofs(Membership membership) {
         this(membership, SealChecker.FEW_SIGNATURES);
@@ -88,11 +87,11 @@ public final class Proofs {
 
     /** It outlives the authority that signed it. */
     public @Nullable Rejection check(LostDisk lost) {
-        Rejection rejection = lost.equals(checkedLosses.get(lost.node()))
+        Rejection rejection = checkedLosses.contains(lost)
                 ? null
                 : checkAuthority(lost.authority(), lost.digest(membership.cluster()), lost.signature());
         if (rejection == null) {
-            checkedLosses.put(lost.node(), lost);
+            checkedLosses.add(lost);
         }
         return rejection;
     }

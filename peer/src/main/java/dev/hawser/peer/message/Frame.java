@@ -133,7 +133,9 @@ public record Frame(Hash cluster, List<Message> messages) {
             case VoteRequest m -> m.ballot().write(start(4, m, out)).optional(m.tip(), SignedHead::write)
                     .optional(m.headTerm(), ElectionCertificate::write).optional(m.basis(), ElectionCertificate::write)
                     .number(m.directoryVersion());
-            case VoteResponse m -> m.vote().write(m.ballot().write(start(5, m, out)));
+            case VoteResponse m when m.lost().isEmpty() -> m.vote().write(m.ballot().write(start(5, m, out)));
+            case VoteResponse m ->
+                m.vote().write(m.ballot().write(start(72, m, out).list(m.lost(), (node, to) -> to.number(node))));
             case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
             case SealedResign m -> m.seal().write(start(84, m, out).number(m.term()).number(m.successor()));
             case Trial m -> out.u8(85).i64(m.sentAt()).bytes(m.padding());
@@ -195,7 +197,13 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 3 -> new Probe(Shards.read(in), in.number());
             case 4 -> new VoteRequest(Shards.read(in), Ballot.read(in), in.optional(SignedHead::read),
                     in.optional(ElectionCertificate::read), in.optional(ElectionCertificate::read), in.number());
-            case 5 -> new VoteResponse(Shards.read(in), Ballot.read(in), Vote.read(in));
+            case 5 -> new VoteResponse(Shards.read(in), Ballot.read(in), Vote.read(in), List.of());
+            case 72 -> {
+                int shard = Shards.read(in);
+                List<Integer> lost = in.list(2 * Shards.MAX_MEMBERS, WireReader::smallNumber);
+                WireReader.require(!lost.isEmpty(), "no lost member");
+                yield new VoteResponse(shard, Ballot.read(in), Vote.read(in), lost);
+            }
             case 6 -> new Resign(Shards.read(in), in.number(), in.smallNumber());
             case 84 -> new SealedResign(Shards.read(in), in.number(), in.smallNumber(), Seal.read(in));
             case 85 -> new Trial(in.i64(), in.bytes());

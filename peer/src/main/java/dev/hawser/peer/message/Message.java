@@ -118,8 +118,8 @@ public sealed interface Message {
         }
     }
 
-    /** Answers a {@link VoteRequest}. */
-    record VoteResponse(int shard, Ballot ballot, Vote vote) implements ForShard {}
+    /** Answers a {@link VoteRequest}. From level 4, {@code lost} has the members that an operator has told this voter to go without. */
+    record VoteResponse(int shard, Ballot ballot, Vote vote, List<Integer> lost) implements ForShard {}
 
     /** The sender denies the receiver its vote in this term, and has given it to {@code votedFor}, or 0. */
     record VoteRefusal(int shard, long term, int votedFor) implements ForShard {}

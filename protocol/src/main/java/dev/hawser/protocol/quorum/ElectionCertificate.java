@@ -10,18 +10,13 @@ import java.util.stream.Stream;
 /**
  * Why a term exists: a majority's pre-votes prove that its election began, and their votes prove who leads it.
  *
- * @param lost the members that the shard goes on without. From level 4.
+ * @param lost the members that the election went without. From level 4.
  */
 public record ElectionCertificate(Ballot ballot, List<Vote> votes, List<LostDisk> lost) {
     private static final int MAX_VOICES = 2 * Shards.MAX_MEMBERS;
 
     public ElectionCertificate(Ballot ballot, List<Vote> votes) {
         this(ballot, votes, List.of());
-    }
-
-    /** With as many of these as the encoding has room for beside the votes. */
-    public ElectionCertificate withLost(List<LostDisk> members) {
-        return new ElectionCertificate(ballot, votes, members.stream().limit(MAX_VOICES - votes.size()).toList());
     }
 
     public void write(WireWriter out) {

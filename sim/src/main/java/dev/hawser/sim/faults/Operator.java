@@ -184,7 +184,8 @@ public final class Operator {
         world.trace(() -> "operator: tells " + at + " that node " + node + " is lost");
         int authority = at.engine().directory().topology().authorities().size() - 1;
         var _ = at.engine()
-                .declareLost(List.of(LostDisk.sign(world.cluster(), authority, world.keys.authority(authority), node)));
+                .declareLost(List.of(LostDisk.sign(world.cluster(), authority, world.keys.authority(authority), node,
+                        at.engine().boot(), dice.nextLong())));
     }
 
     private Change nextKey(int node, int authority) {

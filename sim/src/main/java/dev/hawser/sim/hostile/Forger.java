@@ -98,7 +98,8 @@ public final class Forger {
             case Message.Entries m -> new Message.Entries(m.block(), signer.seal(m.block().root()), m.skipped());
             case Message.RepairResponse m -> new Message.RepairResponse(m.shard(), signAs(signer, m.batch()));
             case Message.VoteResponse m ->
-                new Message.VoteResponse(m.shard(), m.ballot(), vote(signer, m.ballot(), m.vote().incarnation()));
+                new Message.VoteResponse(m.shard(), m.ballot(), vote(signer, m.ballot(), m.vote().incarnation()),
+                        m.lost());
             case Message.Cosignature m -> new Message.Cosignature(m.shard(), m.body(),
                     signer.seal(m.body().digest(world.cluster())));
             default -> null;

@@ -11,19 +11,21 @@ import dev.hawser.directory.Build;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator signs that a member's disk is gone, and the others go on as if it had voted with an empty one. */
@@ -48,7 +50,9 @@ class LostMembersTest {
         assertEquals(x.version() + 1, s.read(among[among.length - 1], null).head());
     }
 
-    private static void untilVacated(Stage s, Machine lost) {
+    private static void electWithout(Stage s, Machine lost) {
+        restart(s.allBut(lost).toArray(Machine[]::new));
+        declare(s, lost);
         s.until("every log records the loss",
                 () -> s.allBut(lost).stream().map(s::replica).allMatch(
                         replica -> replica == null || replica.log().committedConfiguration().seats(lost.node, 0)));
@@ -56,7 +60,7 @@ class LostMembersTest {
     }
 
     @Test
-    void aPowerCutThatOneMachineDoesNotSurviveNeedsOneStatementAndTheNextNone() {
+    void eachPowerCutThatFindsAMachineDeadNeedsAStatement() {
         Stage.play(s -> {
             Reply.Appended x = s.commit();
             s.d.cutPower();
@@ -65,11 +69,10 @@ class LostMembersTest {
             declare(s, s.d);
             assertKept(s, x, s.a, s.b, s.c, s.e);
 
-            // The record outlasts an election that has no need of it.
-            Machine leader = s.leader(s.allBut(s.d));
-            leader.kill();
             Reply.Appended y = s.commit();
             restart(s.a, s.b, s.c, s.e);
+            assertNoLeader(s, s.a, s.b, s.c, s.e);
+            declare(s, s.d);
             assertKept(s, y, s.a, s.b, s.c, s.e);
         });
     }
@@ -88,6 +91,7 @@ class LostMembersTest {
             for (Machine each : List.of(s.c, s.d, s.e)) {
                 Reply.Appended y = s.commit();
                 restart(each);
+                declare(s, s.a, s.b);
                 assertKept(s, y, s.c, s.d, s.e);
             }
         });
@@ -108,20 +112,6 @@ class LostMembersTest {
             s.network.heal();
             s.e.start();
             assertNoLeader(s, s.c, s.d, s.e);
-        });
-    }
-
-    @Test
-    void aLossThatIsDeclaredWhileTheShardServesCoversALaterBlackout() {
-        Stage.play(s -> {
-            long term = s.replica(s.a).term();
-            s.e.cutPower();
-            declare(s, s.e);
-            untilVacated(s, s.e);
-            assertEquals(term, s.replica(s.a).term());
-            Reply.Appended x = s.commit();
-            restart(s.a, s.b, s.c, s.d);
-            assertKept(s, x, s.a, s.b, s.c, s.d);
         });
     }
 
@@ -184,8 +174,7 @@ class LostMembersTest {
     void aLostNodeThatHasComeBackIsAwaitedAgain(boolean heardByAll) {
         Stage.play(s -> {
             s.e.wipe();
-            declare(s, s.e);
-            untilVacated(s, s.e);
+            electWithout(s, s.e);
             List<Runnable> putBack = List.of(s.a.copyWithBundle(), s.b.copyWithBundle());
             s.network.partition(List.of(s.e), heardByAll ? List.of() : List.of(s.c, s.d));
             s.e.start();
@@ -202,8 +191,7 @@ class LostMembersTest {
     void soIsOneThatCameBackWhileOthersStoodAside() {
         Stage.play(s -> {
             s.e.cutPower();
-            declare(s, s.e);
-            untilVacated(s, s.e);
+            electWithout(s, s.e);
             List<Runnable> putBack = List.of(s.a.copyWithBundle(), s.b.copyWithBundle());
             List<Stage.Dam> dams = List.of(s.dam(Message.Append.class, s.c, s.d), s.dam(Message.Copy.class, s.c, s.d));
             s.nodes.forEach(Machine::cutPower);
@@ -258,6 +246,7 @@ class LostMembersTest {
             s.untilMoved(s.a, s.b, s.c, f, g);
             s.run(SECOND);
             restart(s.a, s.b, s.c, f);
+            declare(s, g);
             assertKept(s, x, s.a, s.b, s.c, f);
         });
     }
@@ -276,13 +265,14 @@ class LostMembersTest {
     }
 
     @Test
-    void theRecordOutlastsATrimAndTheNodeReturnsFromABase() {
+    void anElectionWithoutAMemberIsTrimmedAndHeldAgain() {
         Archiving.play(s -> {
             s.c.wipe();
-            declare(s, s.c);
+            electWithout(s, s.c);
             Archiving.trimAll(s, 5);
             Reply.Appended x = s.commit(s.a, s.b);
             restart(s.a, s.b);
+            declare(s, s.c);
             assertKept(s, x, s.a, s.b);
         });
     }
@@ -291,7 +281,7 @@ class LostMembersTest {
     void aRestoreEndsTheLossesThatTheArchiveRecords() {
         Archiving.play(s -> {
             s.c.wipe();
-            declare(s, s.c);
+            electWithout(s, s.c);
             Archiving.trimAll(s, 5);
             new Archivist(s.world, s.operator).restore();
             Check.installAll(s.world);
@@ -307,8 +297,7 @@ class LostMembersTest {
     void aRecoveryEndsTheLossesThatItsLogRecords() {
         Stage.play(s -> {
             s.e.wipe();
-            declare(s, s.e);
-            untilVacated(s, s.e);
+            electWithout(s, s.e);
             Reply.Appended x = s.commit();
             s.run(SECOND);
             s.c.wipe();
@@ -324,40 +313,77 @@ class LostMembersTest {
         });
     }
 
+    /** What becomes of the leader's process while its disk is given up. */
+    enum Absence {
+        STOPPED, CUT_OFF, PAUSED
+    }
+
     /** The disks of A and B were given up. They record that C is lost, and only the new history shows its return. */
-    @Test
-    void disksThatARecoveryGaveUpWaitForAFounderThatTheyRecordAsLost() {
+    @ParameterizedTest
+    @EnumSource
+    void disksThatARecoveryGaveUpWaitForAFounderThatTheyRecordAsLost(Absence absence) {
         Stage.play(Archiving.THREE_OF_SIX, s -> {
             s.c.cutPower();
-            declare(s, s.c);
-            untilVacated(s, s.c);
-            Runnable putBack = s.b.copyWithBundle();
+            electWithout(s, s.c);
+            Machine away = s.leader(List.of(s.a, s.b));
+            Machine emptied = away.equals(s.a) ? s.b : s.a;
+            Runnable putBack = emptied.copyWithBundle();
+            long committed = s.replica(away).log().committed().index();
             s.endChecks();
             s.endsDown();
-            s.a.cutPower();
-            s.b.wipe();
-            restart(s.b, s.c);
+            s.isolate(away);
+            switch (absence) {
+                case STOPPED -> away.cutPower();
+                case PAUSED -> away.boot().suspend();
+                case CUT_OFF -> {
+                }
+            }
+            emptied.wipe();
+            restart(emptied, s.c);
             s.run(3 * SECOND);
-            s.acceptLoss(0);
-            s.commit(s.b, s.c);
+            new Salvager(s.world, s.operator).recover(0, List.of(emptied.boot(), s.c.boot()), List.of(), _ -> {},
+                    _ -> true);
+            s.commit(emptied, s.c);
             s.c.cutPower();
             putBack.run();
-            restart(s.a, s.b);
-            KnownBug.shows("the shard has a leader",
-                    () -> s.never(15 * SECOND, "the shard has a leader", () -> s.anyLeads(s.a, s.b)));
+            s.network.heal();
+            restart(emptied);
+            s.run(SECOND);
+            switch (absence) {
+                case STOPPED -> away.start();
+                case PAUSED -> away.boot().pause(false);
+                case CUT_OFF -> {
+                }
+            }
+            s.never(15 * SECOND, "the old history goes on",
+                    () -> s.replica(emptied).log().committed().index() > committed);
+        });
+    }
+
+    @Test
+    void aStatementIsTakenOnceAndByOneProcess() {
+        Stage.play(s -> {
+            LostDisk statement = statement(s, 0);
+            assertInstanceOf(Reply.Result.class, hand(s, statement));
+            assertRefused(hand(s, statement), ErrorCode.FORBIDDEN);
+            restart(s.b);
+            s.settle();
+            assertRefused(hand(s, statement), ErrorCode.FORBIDDEN);
         });
     }
 
     @Test
     void onlyTheAuthoritysWordCounts() {
         Stage.play(s -> {
-            LostDisk real = LostDisk.sign(s.world.cluster(), 0, s.world.keys.authority(0), s.e.node);
+            LostDisk real = statement(s, 0);
+            ElectionCertificate proof = s.replica(s.a).hardState().proof();
             assertInstanceOf(Reply.Result.class, hand(s, real));
-            for (LostDisk forged : List.of(new LostDisk(s.d.node, 0, real.signature()),
-                    LostDisk.sign(s.world.cluster(), 0, s.world.keys.authority(1), s.e.node))) {
+            for (LostDisk forged : List.of(new LostDisk(s.d.node, real.boot(), real.nonce(), 0, real.signature()),
+                    new LostDisk(s.e.node, real.boot(), -1, 0, real.signature()), statement(s, 1))) {
                 assertRefused(hand(s, forged), ErrorCode.FORBIDDEN);
                 s.assertRejected(Rejection.BAD_SIGNATURE, s.a.signer(), s.b,
-                        new Message.AnnounceTerm(0, 0, s.replica(s.a).hardState().proof().withLost(List.of(forged))));
+                        new Message.AnnounceTerm(0, 0,
+                                new ElectionCertificate(proof.ballot(), proof.votes(), List.of(forged))));
             }
         });
     }
@@ -367,12 +393,18 @@ class LostMembersTest {
         Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(5, 5, 1), s -> {
             s.e.cutPower();
             s.run(3 * SECOND);
-            assertRefused(hand(s, LostDisk.sign(s.world.cluster(), 0, s.world.keys.authority(0), s.e.node)),
+            assertRefused(hand(s, statement(s, 0)),
                     ErrorCode.BAD_REQUEST);
             s.operator.raiseLevel();
-            declare(s, s.e);
-            untilVacated(s, s.e);
+            s.run(3 * SECOND);
+            electWithout(s, s.e);
         });
+    }
+
+    /** For B, that E is lost. Only key 0 is the authority's. */
+    private static LostDisk statement(Stage s, int key) {
+        return LostDisk.sign(s.world.cluster(), 0, s.world.keys.authority(key), s.e.node, s.b.boot().engine().boot(),
+                key);
     }
 
     private static Reply hand(Stage s, LostDisk lost) {

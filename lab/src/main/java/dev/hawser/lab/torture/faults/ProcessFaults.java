@@ -27,13 +27,14 @@ final class ProcessFaults {
         Changes.restoreAll(step);
     }
 
-    /** The same, but the minority is declared lost, and the rest must return from a second blackout by themselves. */
+    /** The same, but the minority is declared lost, and again after a second blackout. */
     static void lose(Step step) throws IOException, InterruptedException {
         List<Integer> away = step.disks.damagedOrAny(step);
         restartWithout(step, away);
         operateOn(step, "lost", away);
         step.lingerWithWrites();
         restartWithout(step, away);
+        operateOn(step, "lost", away);
         step.lingerWithWrites();
         restart(step, away);
         Changes.restoreAll(step);
