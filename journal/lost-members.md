@@ -2,7 +2,7 @@
 
 **Problem.** After a majority has restarted, a shard needs every member's vote. So a power cut that one machine does not survive stopped every
 shard, and so did one clean restart followed by the loss of a zone. The only way on was a vouch, which is the operator's word about every disk
-that is left, and which the next restart undoes.
+that is left.
 
 ## No rule covers these without an operator
 
@@ -17,11 +17,12 @@ A rule that goes on in the left column loses an acknowledged entry in the right 
 
 ## The rule
 
-`hawser node lost N` signs that the node's disk is gone.
+`hawser node lost N` signs that the node's disk is gone, once for each running process.
 
 1. A quorum takes a lost member as present, with an empty disk. So all the others must answer, and a majority must have kept their disks.
-2. The leader vacates the member's seat, and repeats the statement in every control entry. A candidate takes it from there, or from the operator.
-3. A candidate does not use it for a member that it can hear, or that its log has seated again. Nor does it use the record of a log that lacks a move or a recovery.
+2. A statement names one boot, is taken once, and stays in memory. A replica drops it when it restarts, hears the member, sees it seated again or finishes a move.
+3. Each voter says which members it was told of. An election goes without one only if the candidate, and a majority that kept their disks, were told.
+   It vacates the member's seat. Its term commits without the member only while the seats are as the election left them.
 4. A member that [stood aside](standing-aside.md) votes as an empty disk for any log that has not reached its fence.
 
 ## Why it is safe
@@ -29,16 +30,28 @@ A rule that goes on in the left column loses an acknowledged entry in the right 
 The statement does nothing that a second process of that node with an empty disk could not do: vote for any log, and stand aside.
 P8 already allows such a process while the first runs on. So the node is one of the minority of bad disks, even if the operator is wrong and it is only cut off.
 
-Once the node is seated again it must stop counting as bad, although some logs still record its loss. If a majority that counts committed the new seat, it is on three of the other four disks.
+Once the node is seated again it must stop counting as bad, although some replicas still have the statement. If a majority that counts committed the new seat, it is on three of the other four disks.
 One of those is good, and refuses the older logs. Otherwise the seat is in the first entry of a term that everyone elected, and each good member holds that entry or has its fence.
 If none of them holds it, they and the lost member are a majority of empty disks by rule 4, and nobody is elected.
 
 That does not cover a node that was wrongly declared lost, and is then vouched for or made a founder of a recovery. It can then help to commit its own seat. So the manual
 counts a returning node among the bad disks until every member has caught up.
 
-**The record has a price,** which a model tester showed with three members. C is declared lost. A and B are lost too, C returns, and a recovery goes on from C and an emptied B. Then both stop, and A and B start
-on the disks that were given up. They elect in the old history, and C later yields to them. Without the record they would wait for C. A majority of the disks are then old, which P8 does not cover,
-and they are exactly as after a plain blackout. So only a statement that ends at each restart would prevent it. It is an open bug, which `LostMembersTest.disksThatARecoveryGaveUpWaitForAFounderThatTheyRecordAsLost` shows.
+## Why the statement is not stored
+
+At first the leader repeated the statement in every control entry, so that it outlasted restarts. A model tester broke that with three members. C is declared lost. A and B are lost too, C returns, and a recovery goes on
+from C and an emptied B. Then both stop, and A and B start on the disks that were given up. They elected in the old history, and C later yielded to them. Those disks are exactly as after a plain blackout, so nothing stored can tell the two apart.
+
+A recovery restarts a majority of the replicas, and so one of any majority that was told before it. Each part of rules 2 and 3 closes one form of the loss, and `LostMembersTest` has all three.
+
+| While its disk is given up, A | The old history goes on, unless |
+|---|---|
+| is stopped | the statement ends at a restart |
+| runs on, cut off | a majority must have been told, and not only the candidate |
+| is frozen as the leader | the term stops doing without C once it seats the old B |
+
+The price is a second command after the next outage. With two of five members lost, or one of three, that is the restart of any one node. Nor does it help any longer to declare a loss ahead of a blackout.
+A statement that is given *after* a recovery, to a majority of given-up disks, still revives their history, as a vouch for them does.
 
 ## Two automatic rules that were not built
 
@@ -67,7 +80,7 @@ At most one of E's two neighbouring zones could be covered. `LostMembersTest.aCo
 2. A and B commit C's exclusion, which C never hears of. Everyone elects A, whose first entry seats C under its old id, so C counts at once. Meanwhile B and an old copy of A have elected B and committed. A and C prove a stale read.
 
 So a safe version seems to exist, but it only exchanges one outage for another. If the others may elect without E, then A, B and E must not be able to commit. When E returns from a long
-partition just as a zone fails, three sound members that never restarted would take no writes, and no vouch would help. Today they go on by themselves. `node lost` on a serving shard gives the same gain, where the operator knows that E will not return.
+partition just as a zone fails, three sound members that never restarted would take no writes, and no vouch would help. Today they go on by themselves.
 
 ## Other options
 
@@ -76,13 +89,13 @@ These were ruled out on paper.
 | | Why not |
 |---|---|
 | The survivors also refuse the lost node's keys, durably | Safety does not need it, and an old disk would forget it. A zone that came back would have to be enrolled and copied again. `node remove` retires the keys. |
-| The statement lasts for one boot, as a vouch does | Every restart before the node is replaced would need the operator again. With two members lost, that is the restart of any one node. |
+| The candidate compares its peers' boots with a list in the statement | It learns those from heartbeats, which may be from another process than the vote. |
 | The statement is a directory record | The directory is down in the same outage. |
 | A new field in the ballot or the configuration | Java clients of earlier releases decode the directory's control entries when it moves, as it does when the node is replaced. So the statement is encoded as a blank vote. |
 
 ## The model and the simulator
 
-In the model a node is declared lost at any moment, truly or not, and every process keeps the statement for ever. The bad disk whose place it takes may start once the node has recovered under a new id.
+In `RestartModel` a node is declared lost at any moment, truly or not. It allows more than the product does: every process keeps the statement for ever, and a leader may vacate the seat within its term. The bad disk whose place it takes may start once the node has recovered under a new id.
 
 | Members | Starts from | Lost | Bad disks | Elections | More restarts | Changes of seat | Vouches | States, all safe |
 |---|---|---|---|---|---|---|---|---|
@@ -94,11 +107,12 @@ In the model a node is declared lost at any moment, truly or not, and every proc
 | 5 | a blackout | 2 | 2 | 1 | 0 | 0 | 0 | 826,683 |
 
 It finds a violation without rule 4, and another if a new seat does not end the statement. Five members with two elections were not searched to the end.
-The model has no moves, trims or recoveries. The simulator's scripts have those, and catch seven planted bugs.
+`RecoveryModel` checks that no statement from before a recovery helps to undo it, however many disks are bad. It finds the loss if a restart keeps the statement, and also if one voter's memory is enough.
+Neither model has moves or trims. The simulator's scripts have those, and catch the planted `lost-member-*` bugs.
 
 ## What it gains
 
-Five nodes shared four cores of a busy machine. Each figure is one run, from the start of the command, with its JVM, until every shard took writes.
+These figures are from the first version, which stored the statement. Five nodes shared four cores of a busy machine. Each figure is one run, from the start of the command, with its JVM, until every shard took writes.
 
 | Outage | Shards | `node lost` took |
 |---|---|---|

@@ -224,7 +224,7 @@ final class RestartModel {
         }
     }
 
-    /** The members that a process may go on without. Every process has the operator's word, and never forgets it. */
+    /** The members that a process may go on without. Unlike in the product, every process has the operator's word and never forgets it. */
     private int lostFor(int[] s, int p) {
         return ~(1 << s[p + NODE]) & (rules.contains(Rule.LOSS_ENDS_WITH_A_NEW_SEAT)
                 ? seated(s, s[p + LOG], s[LOST_IDS]) | lostOnRecord(s, s[p + LOG], s[ENTRIES])

@@ -11,8 +11,15 @@ import dev.hawser.directory.Build;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.LostDisk;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.faults.Archivist;
@@ -175,14 +182,15 @@ class LostMembersTest {
         Stage.play(s -> {
             s.e.wipe();
             electWithout(s, s.e);
-            List<Runnable> putBack = List.of(s.a.copyWithBundle(), s.b.copyWithBundle());
+            Runnable putBack = s.b.copyWithBundle();
+            Machine twin = toldTwin(s);
             s.network.partition(List.of(s.e), heardByAll ? List.of() : List.of(s.c, s.d));
             s.e.start();
             s.until("E counts", () -> s.replica(s.e).answers());
             s.run(SECOND);
             s.isolate(s.c, s.d);
             s.commit(s.a, s.b, s.e);
-            assertTheOnlyCopyIsAwaited(s, putBack);
+            assertTheOnlyCopyIsAwaited(s, twin, putBack);
         });
     }
 
@@ -192,44 +200,60 @@ class LostMembersTest {
         Stage.play(s -> {
             s.e.cutPower();
             electWithout(s, s.e);
-            List<Runnable> putBack = List.of(s.a.copyWithBundle(), s.b.copyWithBundle());
+            Runnable putBack = s.b.copyWithBundle();
+            Machine twin = toldTwin(s);
             List<Stage.Dam> dams = List.of(s.dam(Message.Append.class, s.c, s.d), s.dam(Message.Copy.class, s.c, s.d));
-            s.nodes.forEach(Machine::cutPower);
-            restart(s.a, s.b, s.e);
-            s.run(SECOND);
-            restart(s.c, s.d);
-            s.commit();
+            s.network.partition(List.of(s.e), List.of(s.c, s.d));
+            restart(s.a, s.b, s.c, s.d);
+            s.run(3 * SECOND);
+            Stream.of(s.c, s.d).forEach(each -> s.operator.declareLost(s.e.node, each.boot()));
+            s.e.start();
+            s.commit(s.a, s.b);
             s.assume(Stream.of(s.c, s.d).allMatch(each -> s.replica(each).hardState().fence() > s.last(each).term()));
-            s.nodes.forEach(Machine::cutPower);
+            Stream.of(s.a, s.b).forEach(Machine::cutPower);
             dams.forEach(Stage.Dam::remove);
-            assertTheOnlyCopyIsAwaited(s, putBack);
+            assertTheOnlyCopyIsAwaited(s, twin, putBack);
         });
     }
 
-    /** It reaches only C and D, so no log records it, and E keeps its seat. */
+    /** No election uses it, so E keeps its seat. */
     @Test
     void aStatementAboutANodeThatIsHeardAgainIsForgotten() {
         Stage.play(s -> {
-            List<Runnable> putBack = List.of(s.a.copyWithBundle(), s.b.copyWithBundle());
+            Runnable putBack = s.b.copyWithBundle();
+            Machine twin = toldTwin(s);
             s.isolate(s.e);
             s.run(3 * SECOND);
             Stream.of(s.c, s.d).forEach(each -> s.operator.declareLost(s.e.node, each.boot()));
             s.run(SECOND);
             s.network.heal();
-            s.settle();
-            s.run(3 * SECOND);
+            s.isolate(twin);
+            s.run(5 * SECOND);
             s.isolate(s.c, s.d);
             s.commit(s.a, s.b, s.e);
-            assertTheOnlyCopyIsAwaited(s, putBack);
+            assertTheOnlyCopyIsAwaited(s, twin, putBack);
         });
     }
 
-    private static void assertTheOnlyCopyIsAwaited(Stage s, List<Runnable> putBack) {
+    /** An old copy of A that runs, cut off, and has been told that E is lost. With C and D it could be a majority that was told. */
+    private static Machine toldTwin(Stage s) {
+        Machine twin = s.world.addTwin(s.a);
+        twin.restore(s.a.disk.copy());
+        s.isolate(twin);
+        twin.start();
+        s.run(3 * SECOND);
+        s.operator.declareLost(s.e.node, twin.boot());
+        return twin;
+    }
+
+    private static void assertTheOnlyCopyIsAwaited(Stage s, Machine twin, Runnable putBack) {
         s.e.cutPower();
-        putBack.forEach(Runnable::run);
+        s.a.cutPower();
+        putBack.run();
         s.network.heal();
-        s.allBut(s.e).forEach(Machine::start);
-        assertNoLeader(s, s.a, s.b, s.c, s.d);
+        s.b.start();
+        assertNoLeader(s, twin, s.b, s.c, s.d);
+        s.world.scrap(twin);
     }
 
     @Test
@@ -341,7 +365,8 @@ class LostMembersTest {
             emptied.wipe();
             restart(emptied, s.c);
             s.run(3 * SECOND);
-            new Salvager(s.world, s.operator).recover(0, List.of(emptied.boot(), s.c.boot()), List.of(), _ -> {},
+            new Salvager(s.world, s.operator).recover(0, s.allBut(away).stream().map(Machine::boot).toList(), List.of(),
+                    _ -> {},
                     _ -> true);
             s.commit(emptied, s.c);
             s.c.cutPower();
@@ -357,6 +382,30 @@ class LostMembersTest {
             }
             s.never(15 * SECOND, "the old history goes on",
                     () -> s.replica(emptied).log().committed().index() > committed);
+        });
+    }
+
+    @Test
+    void aFollowerRefusesATermThatTooFewKeptDisksElected() {
+        Stage.play(s -> {
+            LogPosition end = s.last(s.a);
+            Configuration before = s.replica(s.a).log().configuration();
+            Ballot ballot = new Ballot(0, end.term() + 1, false, s.c.node, 1, end, before.electorate());
+            List<Vote> votes = s.allBut(s.e).stream().map(voter -> s.forger.vote(voter.signer(), ballot,
+                    new Incarnation(1,
+                            List.of(s.a, s.b).contains(voter) ? RecoveryStatus.EMPTY : RecoveryStatus.UNVERIFIED)))
+                    .toList();
+            Configuration seats = before.withMembers(before.members().stream()
+                    .map(each -> new Configuration.Member(each.node(), each.node() == s.e.node ? 0 : 1,
+                            each.keyFloor()))
+                    .toList());
+            ControlEntry opening = new ControlEntry(seats, 0,
+                    new ElectionCertificate(ballot, votes, List.of(statement(s, 0))));
+            s.endChecks();
+            s.deliver(s.c, s.d, new Message.AnnounceTerm(0, 0, opening.proof()));
+            s.until("D is in the term", () -> s.replica(s.d).term() == ballot.term());
+            s.assertRejected(Rejection.NO_QUORUM, s.c.signer(), s.d, new Message.Append(0, ballot.term(),
+                    List.of(s.forger.batch(s.c.signer(), 0, ballot.term(), end, opening))));
         });
     }
 
