@@ -498,6 +498,11 @@ public final class Directory implements Membership {
     }
 
     @Override
+    public boolean hasNode(int node) {
+        return topology().hasNode(node);
+    }
+
+    @Override
     public boolean hosts(int shard, int node) {
         Topology now = topology();
         return now.hasShard(shard) && now.placement(shard).hosts(node);

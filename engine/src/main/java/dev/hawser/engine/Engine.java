@@ -28,6 +28,7 @@ import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.recovery.DirectoryRewind;
 import dev.hawser.engine.recovery.HistoryPolls;
 import dev.hawser.engine.recovery.LostMoves;
+import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
@@ -95,6 +96,7 @@ public final class Engine {
     private final HistoryPolls polls;
     private final DirectoryRewind rewind;
     private final LostMoves lostMoves;
+    private final LostTenants lostTenants;
     private final Reporter reporter;
     private final DutyCycle dutyCycle;
 
@@ -128,8 +130,10 @@ public final class Engine {
         balancer = new Balancer(shards, shards.host.succession);
         freshness = new DirectoryFreshness(shards, flusher);
         directoryReads = new DirectoryReads(shards, flusher);
-        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads);
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
+        lostTenants = new LostTenants(shards, sync);
+        shards.keepLogsWhile(lostTenants::isSearchDue);
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
@@ -165,7 +169,7 @@ public final class Engine {
         Vitals vitals = new Vitals(flusher.diskStillNanos(), flusher.syncWaitNanos(), inbound.takeLongestWaitNanos(),
                 late);
         int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
-        failureDetector.look(vitals, leaders, shards.led(), shards.timers);
+        failureDetector.look(vitals, leaders, shards.led(), shards.hasLedRecovered(), shards.timers);
         loop.budget.observe(loop.platform.machineLoad(), vitals.isQueueing(timeouts), late, loop.now());
         shards.waits.tick();
         shards.histories.tick();
@@ -176,6 +180,8 @@ public final class Engine {
         requestHandler.tick(shards, flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
         rewind.tick();
+        lostTenants.tick();
+        shards.former.tick();
         directoryReads.tick();
         directoryWriter.tick();
         endorser.review();
@@ -185,7 +191,6 @@ public final class Engine {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
             catchUp.eachSecond(failureDetector.room(loop.self()));
-            shards.eachSecond();
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();

@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.protocol.log.Entry;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes the events that a recovery gave up to a file in the data folder, a line each, as {@code hawser read} prints them. */
 final class SetAside {
     private static final String FOLDER = "set-aside";
+    private static final String SEARCHED = "searched";
     /** The node's own log must not run out of room for this. */
     private static final long SPARE_BYTES = 1L << 30;
     /** So much is written whatever the room, and between two looks at it. */
@@ -23,8 +25,17 @@ final class SetAside {
 
     private SetAside() {}
 
-    /** Returns the file, or null if there is no event. */
-    static @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
+    static String searched(Path data) throws IOException {
+        Path file = data.resolve(SEARCHED);
+        return Files.exists(file) ? Files.readString(file) : "";
+    }
+
+    static void noteSearched(Path data, String history) throws IOException {
+        PrivateFiles.replace(data.resolve(SEARCHED), history);
+    }
+
+    /** Returns the file, or null if there is no event. Calls take turns, since two may have one name. */
+    static synchronized @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
         Iterator<String> lines = entries.flatMap(entry -> entry.events().stream()).map(EventJson::line).iterator();
         if (!lines.hasNext()) {
             return null;

@@ -284,6 +284,16 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public String searched() throws IOException {
+        return SetAside.searched(parts.config().data());
+    }
+
+    @Override
+    public void noteSearched(String history) throws IOException {
+        SetAside.noteSearched(parts.config().data(), history);
+    }
+
+    @Override
     public void directoryChanged() {
         seats.review(directory);
         removalAges.review(directory.topology());

@@ -98,7 +98,7 @@ final class Trimmer {
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
         ArchiveCertificate certificate = newest(shard);
-        if (certificate == null || through > certificate.through() || !publisher.isReady()
+        if (certificate == null || through > certificate.through() || !publisher.isReady() || set.mustKeepLogs()
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }

@@ -12,9 +12,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.storage.Store;
-import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -73,24 +71,15 @@ public final class DirectoryStart {
     /** An order that begins an era counts only in that era's first term. Anyone could have offered it in another. */
     private static Stream<AuthorityKey> eraAuthorities(Entry entry) {
         long term = entry.position().term();
-        if (term >>> Era.TERM_BITS == 0 || !(entry.body() instanceof EventBatch records)) {
+        if (term >>> Era.TERM_BITS == 0) {
             return Stream.empty();
         }
-        return records.unsequenced().events().stream().map(event -> changes(event.data()))
+        return PastEntries.records(entry).filter(DirectoryRecord.Ordered.class::isInstance)
+                .flatMap(PastEntries::order).map(SignedCommand::changes)
                 .filter(order -> order.stream()
                         .anyMatch(change -> change instanceof Change.BeginEra(Era era) && era.term() == term))
                 .flatMap(List::stream).filter(Change.PublishAuthority.class::isInstance)
                 .map(change -> ((Change.PublishAuthority) change).authority());
-    }
-
-    private static List<Change> changes(byte[] record) {
-        try {
-            return DirectoryRecord.decode(record) instanceof DirectoryRecord.Ordered order
-                    ? WireReader.whole(order.body(), SignedCommand::read).changes()
-                    : List.of();
-        } catch (MalformedException e) {
-            return List.of();
-        }
     }
 
     /** The last note that has the copy's next entry, or -1. All that follow are in later notes, among the backfill's. */

@@ -81,7 +81,7 @@ public final class FailureDetector {
         clientAccess = new ClientAccess(loop.self());
         own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
                 Heartbeat.UNREACHABLE_HOPS,
-                new BitSet());
+                new BitSet(), false);
     }
 
     /** The heartbeat to send to a peer now, from any thread. A stuck loop is not vouched for. */
@@ -95,7 +95,7 @@ public final class FailureDetector {
         return new Heartbeat(boot, moving ? said.condition() : said.condition().with(NodeHealth.LOOP_STUCK),
                 said.leadersWanted(), isRecent(last, awake) || of(to) != null, clientAccess.foundAt(to), now,
                 last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), synced.index(), synced.hash(),
-                moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode();
+                moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led(), said.recovered()).encode();
     }
 
     /** On the liveness lane's thread. */
@@ -177,7 +177,7 @@ public final class FailureDetector {
     }
 
     /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
-    public void look(Vitals vitals, int leadersWanted, BitSet led, Affected affected) {
+    public void look(Vitals vitals, int leadersWanted, BitSet led, boolean recovered, Affected affected) {
         long awake = loop.platform.awakeNanos();
         long lost = loop.platform.nanos() - awake - pausedNanos;
         long paused = lost < CLOCK_NOISE_NANOS ? 0 : lost;
@@ -212,7 +212,7 @@ public final class FailureDetector {
                 clientAccess.isUnreachable(), partners.areMostlyLost() || wasCutOff(),
                 heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
-                mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
+                mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led, recovered);
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
             changes++;
             affected.markAllDue();

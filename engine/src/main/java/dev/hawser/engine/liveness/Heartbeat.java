@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param directoryHash of the entry at {@code directoryVersion}; null in a node's view of itself
  * @param directoryHops the sender's distance from the directory's leader
  * @param led the shards that the sender leads, by ordinal
+ * @param recovered whether any of those may have been through a recovery. It is sent as a repeat of the last, which level 3 overlooks.
  */
 public record Heartbeat(long boot, Condition condition, int leadersWanted, boolean hearsYou,
         ProbeResult yourClientPort, long sentAt, long echo, long directoryVersion, @Nullable Hash directoryHash,
-        int directoryHops, BitSet led) {
+        int directoryHops, BitSet led, boolean recovered) {
     public static final int UNREACHABLE_HOPS = 32;
 
     /** Compares what concerns every shard that the sender is in. */
@@ -47,19 +48,27 @@ public record Heartbeat(long boot, Condition condition, int leadersWanted, boole
             out.number(bit - previous);
             previous = bit;
         }
+        if (recovered && !led.isEmpty()) {
+            out.number(0);
+        }
         return out.toBytes();
     }
 
     static Heartbeat read(WireReader in, int shardCount) {
-        Heartbeat heartbeat = new Heartbeat(in.i64(), Condition.read(in), in.u8(), in.bool(),
-                in.choice(ProbeResult.ALL),
-                in.i64(), in.i64(), in.number(), Hash.read(in), in.u8(),
-                new BitSet(0));
+        BitSet led = new BitSet(0);
+        return new Heartbeat(in.i64(), Condition.read(in), in.u8(), in.bool(), in.choice(ProbeResult.ALL), in.i64(),
+                in.i64(), in.number(), Hash.read(in), in.u8(), led, readLed(in, shardCount, led));
+    }
+
+    /** Returns whether the last shard was repeated. */
+    private static boolean readLed(WireReader in, int shardCount, BitSet led) {
+        boolean repeated = false;
         for (long bit = 0; in.hasMore();) {
             bit += in.number();
             WireReader.require(bit <= shardCount, "no such shard");
-            heartbeat.led.set((int) bit);
+            repeated = led.get((int) bit);
+            led.set((int) bit);
         }
-        return heartbeat;
+        return repeated;
     }
 }

@@ -111,6 +111,12 @@ public interface Platform {
     @Nullable
     String setAside(String name, Stream<Entry> entries) throws IOException;
 
+    /** What {@link #noteSearched} last stored in this data folder, or nothing. Both wait for the disk. */
+    String searched() throws IOException;
+
+    /** Stores, durably, the history of the directory whose lost tenants' events have been set aside. */
+    void noteSearched(String history) throws IOException;
+
     /** Whether clients' connections are still being moved to this node's new key, which takes a few seconds at most. */
     default boolean isMovingCallers() {
         return false;

@@ -10,7 +10,6 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Takes a replica into another history. It keeps a log that the new history keeps, and first sets any other aside. */
 final class HistoryChange {
@@ -42,7 +41,7 @@ final class HistoryChange {
         if (keeps(state.history(), shard.replica.log())) {
             begin(shards.restart(shard, state), then);
         } else {
-            new OverruledLogs(shards).setAside(shard, surelyShared(state.history(), shard.replica.log().history()),
+            new OverruledLogs(shards).setAside(shard, state.history().surelyShares(shard.replica.log().history()),
                     halted -> begin(shards.replaceLog(halted, state), then));
         }
     }
@@ -60,11 +59,5 @@ final class HistoryChange {
         LogPosition kept = history.keptOf(log.history().id());
         return kept != null && kept.isAtLeast(log.last())
                 && (log.committed().index() < kept.index() || log.committed().equals(kept));
-    }
-
-    private static long surelyShared(RecoveryRecord one, RecoveryRecord other) {
-        boolean exact = Stream.concat(one.forks().stream(), other.forks().stream())
-                .allMatch(RecoveryRecord.Fork::exact);
-        return exact ? one.sharesThrough(other) : 0;
     }
 }

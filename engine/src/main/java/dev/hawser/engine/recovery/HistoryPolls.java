@@ -68,12 +68,17 @@ public final class HistoryPolls {
     public void receive(int from, Message.AcrossHistories message) {
         HostedShard shard = shards.get(message.shard());
         if (shard == null) {
+            if (message instanceof HistoryAnswer answer) {
+                shards.former.onAnswer(from, answer);
+            }
             return;
         }
         switch (message) {
             case Message.HistoryQuery query -> {
                 shards.host.send(from, answer(shard, query.id()));
-                var _ = isOwn(shard, query.history());
+                if (loop.directory.hosts(shard.id, from)) {
+                    var _ = isOwn(shard, query.history());
+                }
             }
             case HistoryAnswer answer -> {
                 Poll poll = polls.get(shard.id);

@@ -1,13 +1,15 @@
 package dev.hawser.engine.replicas;
 
-import dev.hawser.consensus.LogResets;
-import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Message.HistoryAnswer;
+import dev.hawser.peer.message.Message.HistoryAnswer.Hold;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,50 +17,108 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas of shards that have moved away while this node was not looking. If disks were put back, the new members may
- * have nothing, and this may be the last copy. So each is kept, and takes part in nothing, until one of them is heard to lead.
+ * The replicas of shards that have moved away. Each may be the last copy: of the shard if disks were put back, or of events that a
+ * recovery gave up. So it is kept, and takes part in nothing, until a new member is heard to lead. If that leader knows of a recovery, it
+ * is asked for the shard's history, and what that may lack is set aside.
  */
 public final class FormerReplicas {
+    private record Question(long id, long askedAt) {}
+
+    private final ShardSet shards;
     private final Loop loop;
     private final FailureDetector failureDetector;
+    /** Those that are being set aside are halted. */
     private final Map<Integer, HostedShard> kept = new TreeMap<>();
+    private final Map<Integer, Question> questions = new TreeMap<>();
+    private boolean linksAreStale;
 
-    FormerReplicas(Loop loop, FailureDetector failureDetector) {
+    FormerReplicas(ShardSet shards, Loop loop, FailureDetector failureDetector) {
+        this.shards = shards;
         this.loop = loop;
         this.failureDetector = failureDetector;
     }
 
-    /** Returns false for one that can go now. The directory needs none, since every node has its entries. */
-    boolean keep(HostedShard shard) {
-        Replica replica = shard.replica;
-        boolean sawTheMove = replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
-                && replica.log().configuration().electorate().next() >= loop.directory.settledGeneration(shard.id);
-        if (sawTheMove || shard.id == Shards.DIRECTORY || replica.log().last().index() == 0 || hasLeader(shard)) {
-            return false;
-        }
-        if (replica.leads()) {
-            LogResets.resign(replica);
-        }
-        shard.changed();
+    /** Whether it can go with no question. The directory's can, since every node has its entries. */
+    boolean isSpare(HostedShard shard) {
+        RaftLog log = shard.replica.log();
+        return shard.id == Shards.DIRECTORY || log.last().index() == 0 || (!shards.mustKeepLogs() && hasLeader(shard)
+                && !mayBeRecovered(shard) && log.history().equals(RecoveryRecord.NONE));
+    }
+
+    void keep(HostedShard shard) {
         kept.put(shard.id, shard);
-        return true;
+    }
+
+    public @Nullable HostedShard get(int id) {
+        return kept.get(id);
     }
 
     @Nullable
     HostedShard take(int id) {
+        questions.remove(id);
         return kept.remove(id);
     }
 
-    /** Takes out those that are no longer needed. */
-    List<HostedShard> takeSpare() {
-        List<HostedShard> spare = kept.values().stream().filter(this::hasLeader).toList();
-        spare.forEach(shard -> kept.remove(shard.id));
-        return spare;
+    public void tick() {
+        for (HostedShard shard : all()) {
+            if (isSpare(shard)) {
+                delete(shard);
+            } else if (!shard.isHalted() && !shards.mustKeepLogs()) {
+                leaders(shard).findFirst().ifPresent(leader -> ask(leader, shard));
+            }
+        }
+        if (linksAreStale) {
+            linksAreStale = false;
+            shards.connect();
+        }
+    }
+
+    private void ask(int leader, HostedShard shard) {
+        Question last = questions.get(shard.id);
+        if (last == null || loop.now() - last.askedAt > loop.timeouts.retry()) {
+            long id = last == null ? Message.Probe.idFrom(loop.platform.random().nextLong()) : last.id;
+            questions.put(shard.id, new Question(id, loop.now()));
+            shards.host.send(leader, new Message.HistoryQuery(shard.id, id, shard.replica.history().id()));
+        }
+    }
+
+    public void onAnswer(int from, HistoryAnswer answer) {
+        HostedShard shard = kept.get(answer.shard());
+        Question question = questions.get(answer.shard());
+        if (shard == null || question == null || question.id != answer.id() || answer.hold() != Hold.SERVING
+                || !members(shard).contains(from) || shards.mustKeepLogs()) {
+            return;
+        }
+        questions.remove(shard.id);
+        RaftLog log = shard.replica.log();
+        long shared = answer.history().surelyShares(log.history());
+        if (shared >= log.last().index()) {
+            delete(shard);
+        } else {
+            shard.halt();
+            new OverruledLogs(shards).write(shard, shared, this::delete);
+        }
+    }
+
+    private void delete(HostedShard shard) {
+        take(shard.id);
+        shards.delete(shard);
+        linksAreStale = true;
     }
 
     /** Whether one of the members that the directory names is heard to lead. */
     public boolean hasLeader(HostedShard shard) {
-        return members(shard).stream().map(failureDetector::of).anyMatch(heartbeat -> leads(heartbeat, shard.id));
+        return leaders(shard).findAny().isPresent();
+    }
+
+    /** Whether one of them says that it knows of a recovery. */
+    boolean mayBeRecovered(HostedShard shard) {
+        return members(shard).stream().map(failureDetector::of)
+                .anyMatch(heartbeat -> heartbeat != null && heartbeat.recovered());
+    }
+
+    private Stream<Integer> leaders(HostedShard shard) {
+        return members(shard).stream().filter(node -> leads(failureDetector.of(node), shard.id));
     }
 
     private boolean leads(@Nullable Heartbeat heartbeat, int id) {

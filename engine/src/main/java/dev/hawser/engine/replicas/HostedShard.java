@@ -222,7 +222,11 @@ public final class HostedShard implements Observer {
         if (startedWhole && set.host.oldCopies.isLeftBehind(replica)) {
             loop.platform.log(
                     ReplicaDiagnosis.name(id) + ": this disk is from before its last move, so it is copied afresh");
-            set.replaceWithEmpty(this);
+            if (set.former.mayBeRecovered(this)) {
+                new OverruledLogs(set).setAside(this, 0, set::replaceWithEmpty);
+            } else {
+                set.replaceWithEmpty(this);
+            }
             return false;
         }
         removeCommitWaits(each -> each.pause.isOver());

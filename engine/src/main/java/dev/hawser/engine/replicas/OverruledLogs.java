@@ -9,9 +9,13 @@ import dev.hawser.storage.DamagedException;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sets aside the events of a log that its shard has gone on without. They were once acknowledged, and may be nowhere else. */
 public record OverruledLogs(ShardSet shards) {
@@ -24,43 +28,66 @@ public record OverruledLogs(ShardSet shards) {
         write(halted, shared, replace);
     }
 
-    private void write(HostedShard shard, long shared, Consumer<HostedShard> replace) {
+    /** For a replica that is halted. Nothing follows if it is dropped or started again meanwhile. */
+    void write(HostedShard shard, long shared, Consumer<HostedShard> replace) {
+        long after = shard.id == Shards.DIRECTORY ? Long.MAX_VALUE : shared;
+        write(shard, "shard-", indexes -> read(shard, indexes.filter(index -> index > after)), place -> {
+            shards.loop.platform
+                    .log(ReplicaDiagnosis.name(shard.id) + " has gone on without this node's last entries, so "
+                            + (shards.loop.directory.hosts(shard.id, shards.loop.self())
+                                    ? "it is copied again"
+                                    : "its copy here is deleted")
+                            + (place == null ? "" : ". The events that were given up are in " + place));
+            replace.accept(shard);
+        });
+    }
+
+    /**
+     * Writes the entries that {@code choose} reads, of the indexes that the log has now, and tries until that works. Then it says where
+     * they are, or null if they hold no event, unless the replica has been dropped.
+     */
+    public void write(HostedShard shard, String prefix, Function<LongStream, Stream<Entry>> choose,
+            Consumer<@Nullable String> then) {
+        if (shard.isDropped()) {
+            return;
+        }
         Loop loop = shards.loop;
         LogPosition last = shard.replica.log().last();
-        long after = shard.id == Shards.DIRECTORY
-                ? last.index()
-                : Math.clamp(shared, loop.store.trims().trimmed(shard.id), last.index());
-        String file = "shard-" + shard.id + "-" + HexFormat.of().toHexDigits(last.hash().a());
-        String name = ReplicaDiagnosis.name(shard.id);
+        long trimmed = loop.store.trims().trimmed(shard.id);
+        String file = prefix + shard.id + "-" + HexFormat.of().toHexDigits(last.hash().a());
         loop.<Runnable>offload(Urgency.REDUNDANCY, () -> {
             try {
-                String place = loop.platform.setAside(file, LongStream.rangeClosed(after + 1, last.index())
-                        .mapToObj(index -> read(shard.id, index)).flatMap(Optional::stream));
-                return () -> {
-                    loop.platform.log(name + " has gone on without this node's last entries, so it is copied again"
-                            + (place == null ? "" : ". The events that were given up are in " + place));
-                    replace.accept(shard);
-                };
+                String place = loop.platform.setAside(file, Stream.concat(
+                        choose.apply(LongStream.rangeClosed(trimmed + 1, last.index())), failIfDropped(shard)));
+                return () -> then.accept(place);
+            } catch (CancellationException dropped) {
+                return () -> {};
             } catch (IOException e) {
                 return () -> {
-                    loop.alarm("this node cannot set aside the events that " + name + " has given up, since "
-                            + e.getMessage()
+                    loop.alarm("this node cannot set aside the events that " + ReplicaDiagnosis.name(shard.id)
+                            + " has given up, since " + e.getMessage()
                             + ". Make room, or stop the node and move its data folder away");
-                    Runnable again = whileHalted(shard, () -> write(shard, shared, replace));
+                    Runnable again = () -> write(shard, prefix, choose, then);
                     shards.waits.until(loop.now() + RETRY_NANOS, again, again);
                 };
             }
-        }, next -> whileHalted(shard, next).run());
+        }, next -> {
+            if (!shard.isDropped()) {
+                next.run();
+            }
+        });
     }
 
-    private Runnable whileHalted(HostedShard shard, Runnable task) {
-        return () -> {
-            if (shard.equals(shards.get(shard.id))) {
-                task.run();
-            } else {
-                shard.resume(); // It may be kept as a former replica, and be given the shard again.
-            }
-        };
+    /** A log that went while it was read gives a short file, which must not replace a whole one of the same name. */
+    private static Stream<Entry> failIfDropped(HostedShard shard) {
+        return Stream.of(shard).filter(HostedShard::isDropped).map(_ -> {
+            throw new CancellationException();
+        });
+    }
+
+    /** It waits for the disk. */
+    public Stream<Entry> read(HostedShard shard, LongStream indexes) {
+        return indexes.mapToObj(index -> read(shard.id, index)).flatMap(Optional::stream);
     }
 
     private Optional<Entry> read(int shard, long index) {

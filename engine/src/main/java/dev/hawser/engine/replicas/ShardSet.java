@@ -16,6 +16,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,8 @@ public final class ShardSet implements ShardsView {
     private Consumer<byte[]> reports = _ -> {};
     private Runnable directoryCommits = () -> {};
     private List<NodeEntry> auditedNodes = List.of();
+    private BooleanSupplier logsNeeded = () -> false;
+    private boolean ledRecovered;
     private volatile boolean anyRecovered;
 
     public ShardSet(Loop loop, ShardTable hosted, FailureDetector failureDetector, ReplicaHost host, Repairs repairs,
@@ -68,7 +72,7 @@ public final class ShardSet implements ShardsView {
                 loop::later);
         timers = new Timers(loop, hosted);
         termAudit = new TermAudit(this, loop);
-        former = new FormerReplicas(loop, failureDetector);
+        former = new FormerReplicas(this, loop, failureDetector);
     }
 
     /** Only a node's first boot may take an empty disk for new shards; at any other, it has lost them. */
@@ -113,23 +117,27 @@ public final class ShardSet implements ShardsView {
             addEmpty(id, HardState.LOST, loop.platform.random().nextLong());
         } else {
             hosted.add(kept);
-            kept.audit.review();
+            restart(kept, kept.replica.hardState()).audit.review();
         }
     }
 
     private void leave(HostedShard shard) {
-        hosted.remove(shard);
-        if (!former.keep(shard)) {
-            delete(shard);
+        if (former.isSpare(shard)) {
+            drop(shard);
+        } else {
+            HostedShard idle = restart(shard, shard.replica.hardState());
+            hosted.remove(idle);
+            former.keep(idle);
         }
     }
 
-    public void eachSecond() {
-        List<HostedShard> spare = former.takeSpare();
-        if (!spare.isEmpty()) {
-            spare.forEach(this::delete);
-            connect();
-        }
+    /** No log is trimmed, or deleted after a move, while this holds. */
+    public void keepLogsWhile(BooleanSupplier needed) {
+        logsNeeded = needed;
+    }
+
+    public boolean mustKeepLogs() {
+        return logsNeeded.getAsBoolean();
     }
 
     /** Names the peers that this node wants links to. */
@@ -144,7 +152,7 @@ public final class ShardSet implements ShardsView {
         delete(shard);
     }
 
-    private void delete(HostedShard shard) {
+    void delete(HostedShard shard) {
         shard.drop();
         loop.store.drop(shard.id);
     }
@@ -275,9 +283,16 @@ public final class ShardSet implements ShardsView {
 
     void leadershipChanged(int id, boolean leads) {
         led.set(Shards.ordinal(id), leads);
+        HostedShard shard = get(id);
+        ledRecovered |= leads && shard != null && !shard.replica.history().equals(RecoveryRecord.NONE);
         if (leads && id == Shards.DIRECTORY) {
             loop.later(this::directoryCommitted);
         }
+    }
+
+    /** Whether this process has led any shard that has been through a recovery. */
+    public boolean hasLedRecovered() {
+        return ledRecovered;
     }
 
     /** A copy that is safe to hand to another thread. */

@@ -10,6 +10,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
+import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.replicas.ShardsView;
@@ -48,6 +49,7 @@ public final class RequestHandler {
     private final Directory directory;
     private final DirectoryFreshness freshness;
     private final DirectoryReads directoryReads;
+    private final LostTenants lostTenants;
     private final Reads reads;
     private final Admission admission;
     private final Arrivals arrivals;
@@ -55,7 +57,9 @@ public final class RequestHandler {
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
 
-    public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads) {
+    public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads,
+            LostTenants lostTenants) {
+        this.lostTenants = lostTenants;
         this.loop = loop;
         this.shards = shards;
         directory = loop.directory;
@@ -302,7 +306,7 @@ public final class RequestHandler {
         }
         Token token = read.token() == null ? null : Token.decode(read.token(), loop.cluster(), tenant.id());
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
-            return Pages.BAD_TOKEN;
+            return Objects.requireNonNullElse(lostTenants.lossOf(tenant, read.token()), Pages.BAD_TOKEN);
         }
         Reply.Failure lost = token == null ? null : Lineage.lossOf(directory.eras(), token);
         if (lost != null) {

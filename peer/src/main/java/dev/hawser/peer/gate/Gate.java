@@ -144,7 +144,14 @@ public final class Gate {
         if (from == self) {
             return Rejection.NOT_MEMBER;
         }
-        Rejection outsider = message instanceof Message.ForShard bound ? shared.check(bound.shard()) : null;
+        Rejection outsider = switch (message) {
+            // A former member asks before it deletes its copy, and the directory may have lost the move that made it one.
+            case Message.HistoryQuery query when membership.hosts(query.shard(), self) && membership.hasNode(from) ->
+                null;
+            case Message.HistoryAnswer answer when membership.hosts(answer.shard(), from) -> null;
+            case Message.ForShard bound -> shared.check(bound.shard());
+            default -> null;
+        };
         if (outsider != null) {
             return outsider;
         }

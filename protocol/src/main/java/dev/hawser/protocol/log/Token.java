@@ -29,6 +29,19 @@ public record Token(int shard, LogPosition position) {
 
     /** Returns null unless the text is a token of this cluster and tenant. */
     public static @Nullable Token decode(String text, Hash cluster, Id128 tenantId) {
+        Token token = parse(text);
+        // Comparing the text also refuses other spellings of the same bytes.
+        return token != null
+                && MessageDigest.isEqual(token.encode(cluster, tenantId).getBytes(StandardCharsets.US_ASCII),
+                        text.getBytes(StandardCharsets.US_ASCII)) ? token : null;
+    }
+
+    /** Whether the text could be some tenant's token. */
+    public static boolean isWellFormed(String text) {
+        return parse(text) != null;
+    }
+
+    private static @Nullable Token parse(String text) {
         if (text.length() > MAX_CHARS) {
             return null;
         }
@@ -36,9 +49,8 @@ public record Token(int shard, LogPosition position) {
             WireReader in = new WireReader(Base64.getUrlDecoder().decode(text));
             WireReader.require(in.u8() == FORMAT, "unknown token format");
             Token token = new Token(in.smallNumber(), LogPosition.read(in));
-            // Comparing the text also refuses other spellings of the same bytes.
-            return MessageDigest.isEqual(token.encode(cluster, tenantId).getBytes(StandardCharsets.US_ASCII),
-                    text.getBytes(StandardCharsets.US_ASCII)) ? token : null;
+            var unusedCheck = Id128.read(in);
+            return in.hasMore() ? null : token;
         } catch (MalformedException | IllegalArgumentException e) {
             return null;
         }

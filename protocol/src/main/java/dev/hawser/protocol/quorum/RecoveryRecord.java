@@ -107,6 +107,13 @@ public record RecoveryRecord(int shard, List<Fork> forks, List<Id128> abandoned,
                 .mapToLong(Fork::committed).min().orElse(Long.MAX_VALUE);
     }
 
+    /** The last index that this history is sure to share with another. After a put-back they may have parted anywhere. */
+    public long surelyShares(RecoveryRecord other) {
+        return equals(other) || Stream.concat(forks.stream(), other.forks.stream()).allMatch(Fork::exact)
+                ? sharesThrough(other)
+                : 0;
+    }
+
     /** The ballot of the history's first term, which has no candidate. The record proves that term, in place of votes. */
     public Ballot firstBallot() {
         return new Ballot(shard, from().term() + 1, true, 0, 0, from(), new Electorate(0, 0), this);

@@ -31,6 +31,9 @@ public interface Membership {
     /** The newest generation proved to have taken over. Nodes of earlier ones have no more part in the shard. */
     int settledGeneration(int shard);
 
+    /** Whether the node has ever been added. */
+    boolean hasNode(int node);
+
     /** Whether the node is in any generation from the settled one to the newest. */
     boolean hosts(int shard, int node);
 

@@ -19,7 +19,6 @@ import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.impl.LogStore;
@@ -370,10 +369,23 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public @Nullable String setAside(String name, Stream<Entry> entries) {
-        return machine.setAside.addAll(entries.filter(entry -> entry.body() instanceof EventBatch).toList())
+    public @Nullable String setAside(String name, Stream<Entry> entries) throws IOException {
+        if (machine.cannotSetAside) {
+            throw new IOException("there is no room");
+        }
+        return machine.setAside.addAll(entries.filter(entry -> entry.body().eventCount() > 0).toList())
                 ? name
                 : null;
+    }
+
+    @Override
+    public String searched() {
+        return machine.searched;
+    }
+
+    @Override
+    public void noteSearched(String history) {
+        machine.searched = history;
     }
 
     @Override

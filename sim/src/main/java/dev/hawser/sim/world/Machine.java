@@ -30,6 +30,8 @@ public final class Machine {
     public final SimulatedDisk disk;
     /** The entries with events that a recovery has made it give up. */
     public final List<Entry> setAside = new ArrayList<>();
+    public boolean cannotSetAside;
+    String searched = "";
     /** Machines that do not get what this one sends. */
     final Set<Machine> unheardBy = new HashSet<>();
     /** The key floors in the bundle, which an old disk does not take back. */
@@ -139,6 +141,7 @@ public final class Machine {
         kill();
         world.trace(() -> this + " gets " + (backup.names().isEmpty() ? "an empty" : "an old") + " disk");
         disk.restore(backup);
+        searched = "";
         markBehind();
     }
 

@@ -92,6 +92,7 @@ class CopiedRunsTest {
             Machine[] others = s.nodes.subList(5, 10).toArray(Machine[]::new);
             s.moveAndWait(others);
             s.settle();
+            s.until("B has deleted its copy", () -> s.b.boot().store().slot(0, 1) == null);
             s.moveAndWait(s.a, s.b, s.c, s.d, s.e);
             s.settle();
 

@@ -161,6 +161,8 @@ class DiskFaultsTest {
             s.moveAndWait(damaged.getFirst(), damaged.getLast(), s.a, s.b, s.c);
             Reply.Appended x = s.commit();
             s.settle();
+            s.until("D and E have deleted theirs",
+                    () -> s.d.boot().store().slot(0, 1) == null && s.e.boot().store().slot(0, 1) == null);
             long dropped = s.world.timesReached(Landmark.REPLICA_DROPPED);
             for (Machine node : damaged) {
                 node.kill();

@@ -4,22 +4,29 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +36,11 @@ class GivenUpEventsTest {
     private static final String LATE_TENANT = "globex";
 
     private static void play(Consumer<Stage> script) {
-        Stage.play(Shape.plain(6, 3, 1), s -> {
+        play(Build.CURRENT.newestLevel(), script);
+    }
+
+    private static void play(int level, Consumer<Stage> script) {
+        Stage.playAtLevel(level, Shape.plain(6, 3, 1), s -> {
             s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.c));
             s.recover();
             s.run(2 * SECOND);
@@ -41,53 +52,181 @@ class GivenUpEventsTest {
 
     @Test
     void aReturningNodeSetsThemAsideThoughTheShardHasMovedAway() {
-        play(s -> {
-            Machine[] far = farSide(s);
-            s.operator.move(DIRECTORY, Stage.ids(far));
-            s.settle();
-            s.c.kill();
-            s.commit();
-            s.run(2 * SECOND);
-            Runnable findDisk = s.a.copyWithBundle();
-            List.of(s.a, s.b).forEach(Machine::wipe);
-            s.nodes.forEach(Machine::start);
-            s.run(5 * SECOND);
-            s.acceptLoss(0);
-            assertEquals(2, s.commit().version());
-            s.moveAndWait(far);
+        for (int level : List.of(Build.THIRD_LEVEL, Build.FOURTH_LEVEL)) {
+            play(level, s -> {
+                findDiskAfterAMove(s);
+                s.until("A has dropped its copy", () -> stored(s.a).isEmpty());
+                assertTrue(hasSetAside(s.a));
+            });
+        }
+    }
 
-            findDisk.run();
-            s.a.start();
-            assertTrue(stored(s.a).stream().anyMatch(GivenUpEventsTest::hasASecondEvent),
-                    "the found disk has the event");
-            s.until("A has dropped its copy", () -> stored(s.a).isEmpty());
-            KnownBug.shows("the event is set aside", () -> s.until("the event is set aside",
-                    () -> s.a.setAside.stream().anyMatch(GivenUpEventsTest::hasASecondEvent)));
+    @Test
+    void aFormerReplicaStaysUntilItIsSetAside() {
+        play(s -> {
+            s.a.cannotSetAside = true;
+            findDiskAfterAMove(s);
+            crashBeforeSettingAside(s, s.a);
         });
     }
 
     @Test
-    void aTenantThatIsCreatedAgainHasItsEventsOrTheyAreSetAside() {
-        play(s -> {
-            Machine[] far = farSide(s);
-            s.moveAndWait(far);
-            s.settle();
-            s.run(2 * SECOND);
-            Runnable recoverDirectory = leaveCBehind(s);
-            s.commit(List.of(far), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM, 0,
-                    List.of(Event.json("first", "", "1"), Event.json("second", "", "2"))));
-            s.run(2 * SECOND);
-            recoverDirectory.run();
-            s.until("the creation is given up",
-                    () -> s.nodes.stream().allMatch(node -> copy(node).tenant(LATE_TENANT) == null));
+    void aNodeThatSawTheMoveBeginInTheOldHistorySetsThemAside() {
+        Stage.play(Shape.plain(9, 3, 1), s -> {
+            Machine[] far = s.nodes.subList(3, 6).toArray(Machine[]::new);
+            s.operator.move(DIRECTORY, Stage.ids(s.nodes.subList(6, 9).toArray(Machine[]::new)));
+            s.recover();
+            s.endChecks();
+            s.endsDown();
+            Runnable putBack = s.c.copyWithBundle();
+            s.commit();
+            s.operator.move(0, Stage.ids(far));
+            s.until("A has seen the move begin", () -> s.replica(s.a).log().configuration().joint());
+            s.isolate(s.a);
+            Stream.concat(Stream.of(s.b), Stream.of(far)).forEach(Machine::wipe);
+            putBack.run();
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            List<Boot> reached = s.allBut(s.a).stream().map(Machine::boot).toList();
+            assertNotNull(new Salvager(s.world, s.operator).recover(0, reached, List.of(), _ -> {}, _ -> true));
+            s.untilMoved(far);
 
-            Reply.Appended next = s.commit(List.of(far), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM,
-                    Request.Append.ANY_VERSION, List.of(Event.json("third", "", "3"))));
-            assertEquals(1, s.read(s.d, null).head(), "the shard has lost nothing of another tenant's");
-            KnownBug.shows("the events are kept or set aside", () -> s.until("the events are kept or set aside",
-                    () -> next.version() == 3 || Stream.of(far).flatMap(node -> node.setAside.stream())
-                            .anyMatch(GivenUpEventsTest::hasASecondEvent)));
+            s.network.heal();
+            s.until("A has dropped its copy", () -> stored(s.a).isEmpty());
+            assertTrue(hasSetAside(s.a));
         });
+    }
+
+    @Test
+    void anOrdinaryMoveFreesTheDisksAndSetsNothingAside() {
+        play(s -> {
+            findDiskAfterAMove(s);
+            s.until("A has dropped its copy", () -> stored(s.a).isEmpty());
+            s.d.kill();
+            s.commit();
+            s.moveAndWait(s.a, s.b, s.c);
+            s.within(SECOND / 2, "E has dropped its copy", () -> stored(s.e).isEmpty());
+            s.d.start();
+            s.until("D has dropped its copy", () -> stored(s.d).isEmpty());
+            assertTrue(s.allBut(s.a).stream().allMatch(node -> node.setAside.isEmpty()));
+        });
+    }
+
+    @Test
+    void theEventsOfALostTenantAreSetAsideOnceAndItsTokensAreLost() {
+        play(s -> {
+            String token = loseTenant(s);
+            String key = createTenant(s);
+            List<Machine> far = List.of(farSide(s));
+            s.until("the events are set aside", () -> far.stream().allMatch(GivenUpEventsTest::hasSetAside));
+            s.run(SECOND);
+            s.d.kill();
+            s.d.start();
+            s.run(5 * SECOND);
+            assertEquals(1, s.d.setAside.size(), "only that tenant's entry, and only once");
+            assertEquals(1, s.read(s.d, null).head(), "the shard has lost nothing of another tenant's");
+
+            Function<String, Reply> read = given -> s.ask(s.d,
+                    new Request.Read(key, LATE_TENANT, Stage.STREAM, 0, 1, false, given));
+            Stage.assertRefused(read.apply(token), ErrorCode.LOST_IN_RESTORE);
+            Stage.assertRefused(read.apply(token.substring(4)), ErrorCode.BAD_TOKEN);
+            Stage.assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.BAD_TOKEN);
+        });
+    }
+
+    @Test
+    void aMoveDeletesNoLogBeforeItIsSearchedForLostTenants() {
+        play(s -> {
+            s.d.cannotSetAside = true;
+            loseTenant(s);
+            s.moveAndWait(s.a, s.b, s.c);
+            crashBeforeSettingAside(s, s.d);
+        });
+    }
+
+    @Test
+    void noLogIsTrimmedBeforeItIsSearchedForLostTenants() {
+        play(s -> {
+            s.world.localRetentionBytes = 1;
+            s.d.cannotSetAside = true;
+            loseTenant(s);
+            new Archivist(s.world, s.operator).setArchive();
+            s.within(60 * SECOND, "E has trimmed", () -> Archiving.trimmed(s.e) > 0);
+            crashBeforeSettingAside(s, s.d);
+        });
+    }
+
+    @Test
+    void aDiskFromBeforeItsShardGrewSetsThemAside() {
+        play(s -> {
+            s.moveAndWait(s.d);
+            s.run(2 * SECOND);
+            s.commit();
+            s.run(2 * SECOND);
+            Runnable findDisk = s.d.copyWithBundle();
+            s.d.wipe();
+            s.d.start();
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            s.moveAndWait(farSide(s));
+            s.run(2 * SECOND);
+
+            s.dam(Message.HistoryAnswer.class, s.d);
+            findDisk.run();
+            s.d.start();
+            s.until("D has dropped its copy", () -> stored(s.d).stream().noneMatch(GivenUpEventsTest::hasASecondEvent));
+            assertTrue(hasSetAside(s.d));
+        });
+    }
+
+    private static void crashBeforeSettingAside(Stage s, Machine node) {
+        s.never(10 * SECOND, "the copy goes with nothing set aside", () -> stored(node).isEmpty());
+        node.cutPower();
+        node.cannotSetAside = false;
+        node.start();
+        s.until("the copy is dropped", () -> stored(node).isEmpty());
+        assertTrue(hasSetAside(node));
+    }
+
+    /** Recovers the shard without an event that A has, moves it to the far side, and starts A on its old disk. */
+    private static void findDiskAfterAMove(Stage s) {
+        Machine[] far = farSide(s);
+        s.operator.move(DIRECTORY, Stage.ids(far));
+        s.settle();
+        s.c.kill();
+        s.commit();
+        s.run(2 * SECOND);
+        Runnable findDisk = s.a.copyWithBundle();
+        List.of(s.a, s.b).forEach(Machine::wipe);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        s.acceptLoss(0);
+        assertEquals(2, s.commit().version());
+        s.moveAndWait(far);
+
+        findDisk.run();
+        s.a.start();
+        assertTrue(stored(s.a).stream().anyMatch(GivenUpEventsTest::hasASecondEvent), "the found disk has the event");
+    }
+
+    /** Recovers the directory without a tenant that has two events on the far side. Returns their token. */
+    private static String loseTenant(Stage s) {
+        Machine[] far = farSide(s);
+        s.moveAndWait(far);
+        s.settle();
+        s.run(2 * SECOND);
+        Runnable recoverDirectory = leaveCBehind(s);
+        String token = s.commit(List.of(far), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM, 0,
+                List.of(Event.json("first", "", "1"), Event.json("second", "", "2")))).token();
+        s.run(2 * SECOND);
+        recoverDirectory.run();
+        s.until("the creation is given up",
+                () -> s.nodes.stream().allMatch(node -> copy(node).tenant(LATE_TENANT) == null));
+        return token;
+    }
+
+    private static boolean hasSetAside(Machine node) {
+        return node.setAside.stream().anyMatch(GivenUpEventsTest::hasASecondEvent);
     }
 
     /** Stops C. The result empties A and B, and recovers the directory from C's copy, as {@code --from} does. */

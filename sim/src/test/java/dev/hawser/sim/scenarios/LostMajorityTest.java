@@ -112,7 +112,8 @@ class LostMajorityTest {
             long end = s.last(s.c).index();
             s.c.kill();
             s.moveAndWait(s.b, s.d, s.c);
-            s.until("A has deleted its replica", () -> s.replica(s.a) == null && s.a.boot().store().isIdle());
+            s.until("A has deleted its replica",
+                    () -> s.a.boot().store().slot(0, 1) == null && s.a.boot().store().isIdle());
             s.nodes.forEach(Machine::kill);
             s.world.history.acceptLoss(0, end);
             // The lost terms are used again.
