@@ -62,7 +62,7 @@ public final class Salvager {
      */
     public @Nullable RecoveryRecord recover(int shard, List<Boot> nodes, List<RecoveryRecord> archived,
             Consumer<RecoveryRecord> signed, Predicate<Boot> handed) {
-        boolean mayLackOrders = putBack || shard == Shards.DIRECTORY
+        boolean mayLackOrders = shard == Shards.DIRECTORY
                 || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
         if (mayLackOrders
                 && SilentNodes.of(topology(nodes), nodes.stream().map(Boot::node).toList()).couldServeAShard()) {
