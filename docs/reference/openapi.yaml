@@ -56,6 +56,40 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Page'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/streams/{stream}/events/{id}:
+    get:
+      operationId: findEvent
+      summary: The stream's event with this id, or 404 with served_by. It is as fresh as a read.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/eventId'
+        - $ref: '#/components/parameters/token'
+      responses:
+        '200':
+          description: The event.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/StoredEvent'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/batch:
+    post:
+      operationId: appendBatch
+      summary: Make independent appends. Each is written only after the earlier ones to its stream.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Appends'}
+      responses:
+        '200':
+          description: A result for each append, in their order. Any of them may be a failure.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AppendResults'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams:
     get:
       operationId: listStreams
@@ -447,6 +481,7 @@ components:
   parameters:
     version: {name: version, in: query, description: An event's version., schema: {type: integer, format: int64, minimum: 1}}
     id: {name: id, in: query, description: An event's id., schema: {type: string}}
+    eventId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     credential: {name: credential, in: path, required: true, schema: {type: string, pattern: '^[0-9a-f]{16}$'}}
@@ -484,6 +519,39 @@ components:
       properties:
         expected_version: {$ref: '#/components/schemas/Version'}
         events: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/NewEvent'}}
+    Appends:
+      type: object
+      required: [appends]
+      unevaluatedProperties: false
+      properties:
+        appends: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/StreamAppend'}}
+    StreamAppend:
+      type: object
+      required: [stream]
+      unevaluatedProperties: false
+      properties:
+        stream: {$ref: '#/components/schemas/Name'}
+        expected_version: {$ref: '#/components/schemas/Version'}
+        events: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/NewEvent'}}
+    AppendResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/AppendResult'}}
+    AppendResult:
+      type: object
+      required: [status]
+      description: The status of a single append, with the fields of Appended if that is 200 or 201, and otherwise those of Problem.
+      properties:
+        status: {type: integer}
+        version: {$ref: '#/components/schemas/Version'}
+        token: {type: string}
+        duplicate: {type: boolean}
+        written: {type: integer, minimum: 0}
+        title: {type: string}
+        code: {type: string}
+        detail: {type: string}
+        current_version: {$ref: '#/components/schemas/Version'}
     NewEvent:
       type: object
       description: It has exactly one of data and data_base64.
@@ -497,6 +565,10 @@ components:
           type: object
           additionalProperties: true
           description: Up to 16 KiB. It is signed and comes back byte for byte, but is not compared when an id repeats.
+        occurred_at:
+          type: string
+          format: date-time
+          description: When it happened. It is signed, but is not compared when an id repeats.
     Appended:
       type: object
       required: [version, token, duplicate, written]
@@ -515,7 +587,8 @@ components:
         version: {$ref: '#/components/schemas/Version'}
         id: {type: string}
         type: {type: string}
-        time: {type: string, format: date-time}
+        time: {type: string, format: date-time, description: When it was appended.}
+        occurred_at: {type: string, format: date-time, description: 'The time that its writer gave, in UTC, or else the same as time.'}
         data: {description: The JSON value as it was sent.}
         data_base64: {type: string, contentEncoding: base64}
         metadata: {type: object, additionalProperties: true, description: As it was first sent. Absent if the event has none.}
@@ -695,4 +768,5 @@ components:
              disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
+        served_by: {type: integer, description: 'The node that found no event with that id.'}
         line: {type: integer, description: The line at which an import stopped.}

@@ -51,7 +51,7 @@ public record Anchor(long index, int fingerprint, int history) {
             return UNKNOWN;
         }
         int history = readBits(in);
-        WireReader.require(history != UNKNOWN, "an unknown history is left out");
+        WireReader.require(history != UNKNOWN || in.hasMore(), "an unknown history is left out");
         return history;
     }
 

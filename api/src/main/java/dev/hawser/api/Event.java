@@ -94,16 +94,27 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
     }
 
     /**
-     * Whether this is a retry of a stored event. Metadata does not count, nor does white space around JSON: the command
-     * keeps a file's last line break, and an HTTP body cannot.
+     * Whether this is a retry of a stored event. Its metadata and time do not count. Nor does white space between the
+     * tokens of JSON, which each language's library writes in its own way.
      */
     public boolean repeats(Event stored) {
         return id.equals(stored.id) && type.equals(stored.type) && json == stored.json
-                && (Arrays.equals(data, stored.data) || (json && trimmed().equals(stored.trimmed())));
+                && (Arrays.equals(data, stored.data) || (json && Arrays.equals(compact(), stored.compact())));
     }
 
-    private String trimmed() {
-        return new String(data, StandardCharsets.ISO_8859_1).trim();
+    /** The data without white space outside its strings. No parser would keep its numbers and escapes as written. */
+    private byte[] compact() {
+        WireWriter out = new WireWriter(data.length);
+        boolean quoted = false;
+        boolean escaped = false;
+        for (byte each : data) {
+            if (quoted || (each != ' ' && each != '\t' && each != '\n' && each != '\r')) {
+                out.u8(each);
+            }
+            quoted ^= each == '"' && !escaped;
+            escaped = quoted && each == '\\' && !escaped;
+        }
+        return out.toBytes();
     }
 
     /** As an entry stores it. Without a time of its own, these are the bytes of {@link #write}. */
@@ -124,7 +135,7 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
         return new Event(id, type, data, (flags & EventEncoding.JSON) != 0, length == 0 ? NO_METADATA : in.raw(length),
                 (flags & EventEncoding.TIMED) == 0
                         ? null
-                        : Instant.ofEpochSecond(EventEncoding.readEpochSecond(in), EventEncoding.readNanos(in)));
+                        : EventEncoding.readTime(in));
     }
 
     /** Leaves out its time, which a client or node from before format 4 cannot read. */

@@ -66,6 +66,13 @@ public sealed interface Reply {
         @Override
         public void write(WireWriter out) {
             out.u8(1).list(events, StoredEvent::write).number(next).number(head).string(token).number(servedBy);
+            EventTimes.write(events, out);
+        }
+
+        private static Page read(WireReader in, int most) {
+            Page page = new Page(in.list(most, StoredEvent::read), in.number(), in.number(), in.string(),
+                    in.smallNumber());
+            return new Page(EventTimes.read(page.events, in), page.next, page.head, page.token, page.servedBy);
         }
     }
 
@@ -109,7 +116,17 @@ public sealed interface Reply {
         @Override
         public void write(WireWriter out) {
             out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
-            Anchor.writeHistory(history, out);
+            if (EventTimes.anyStored(events)) {
+                EventTimes.write(events, out.number(Integer.toUnsignedLong(history)));
+            } else {
+                Anchor.writeHistory(history, out);
+            }
+        }
+
+        private static FeedPage read(WireReader in, int most) {
+            FeedPage page = new FeedPage(in.list(most, StoredEvent::read), in.number(), in.bool(),
+                    in.list(most, Anchor::read), Anchor.readHistory(in));
+            return new FeedPage(EventTimes.read(page.events, in), page.through, page.more, page.anchors, page.history);
         }
     }
 
@@ -275,10 +292,8 @@ public sealed interface Reply {
         int many = 1 << 20;
         return switch (in.u8()) {
             case 0 -> Appended.read(in);
-            case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
-                    in.smallNumber());
-            case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
-                    in.list(many, Anchor::read), Anchor.readHistory(in));
+            case 1 -> Page.read(in, many);
+            case 2 -> FeedPage.read(in, many);
             case 3 -> new Located(ShardRange.read(in), in.bytes());
             case 4 ->
                 new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));

@@ -25,6 +25,11 @@ public sealed interface Request {
         String stream();
 
         List<StreamAppend> appends();
+
+        /** Whether an event has a time of its own, which a cluster takes from level 4. */
+        default boolean hasTimes() {
+            return appends().stream().anyMatch(append -> EventTimes.any(append.events()));
+        }
     }
 
     /** Answered by {@link Reply.Appended}. */
@@ -39,9 +44,21 @@ public sealed interface Request {
         }
 
         @Override
+        public boolean hasTimes() {
+            return EventTimes.any(events);
+        }
+
+        @Override
         public void write(WireWriter out, String shown) {
-            out.u8(0).string(shown).string(tenant).string(stream).number(expectedVersion + 1).list(events,
-                    Event::write);
+            out.u8(hasTimes() ? 16 : 0).string(shown).string(tenant).string(stream).number(expectedVersion + 1)
+                    .list(events, Event::writeWithTime);
+        }
+
+        private static Append read(WireReader in, boolean timed) {
+            Append append = new Append(in.string(), in.string(), in.string(), in.number() - 1,
+                    in.list(Limits.APPEND_EVENTS, Event::readWithTime));
+            WireReader.require(append.hasTimes() == timed, "an append's kind must say whether it has times");
+            return append;
         }
     }
 
@@ -71,16 +88,37 @@ public sealed interface Request {
      * Answered by {@link Reply.Page}, at any replica. Without a token the read is linearizable.
      *
      * @param from the first version to return; 0 is the start, or the newest event when reading backward
+     * @param id unless null, the page holds the event with this id, or none
      */
     record Read(String key, String tenant, String stream, long from, int limit, boolean backward,
-            @Nullable String token) implements Request {
+            @Nullable String token, @Nullable String id) implements Request {
         /** No stream reaches this version, so a forward read from it gives an empty page. */
         public static final long PAST_THE_END = WireReader.MAX_NUMBER - 1;
 
+        public Read {
+            if (id != null && (from != 0 || limit != 1 || backward)) {
+                throw new IllegalArgumentException("a read by id has no range");
+            }
+        }
+
+        public Read(String key, String tenant, String stream, long from, int limit, boolean backward,
+                @Nullable String token) {
+            this(key, tenant, stream, from, limit, backward, token, null);
+        }
+
+        public static Read byId(String key, String tenant, String stream, String id, @Nullable String token) {
+            return new Read(key, tenant, stream, 0, 1, false, token, id);
+        }
+
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(1).string(shown).string(tenant).string(stream).number(from).number(limit).bool(backward)
-                    .optional(token, (text, to) -> to.string(text));
+            out.u8(id == null ? 1 : 19).string(shown).string(tenant).string(stream);
+            if (id == null) {
+                out.number(from).number(limit).bool(backward);
+            } else {
+                out.string(id);
+            }
+            out.optional(token, (text, to) -> to.string(text));
         }
     }
 
@@ -260,8 +298,7 @@ public sealed interface Request {
     /** Returns null for a kind that this release does not know. */
     static @Nullable Request readIfKnown(WireReader in) {
         return switch (in.u8()) {
-            case 0 -> new Append(in.string(), in.string(), in.string(), in.number() - 1,
-                    in.list(Limits.APPEND_EVENTS, Event::read));
+            case 0 -> Append.read(in, false);
             case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
                     in.optional(WireReader::string));
             case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
@@ -276,7 +313,9 @@ public sealed interface Request {
                 new Streams(in.string(), in.string(), in.smallNumber(), in.string(), in.string(), in.smallNumber());
             case 9 -> new AskTunnel(in.smallNumber());
             case 10 -> new OpenTunnel(in.string(), in.smallNumber());
+            case 16 -> Append.read(in, true);
             case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
+            case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
             default -> null;
         };
     }

@@ -2,6 +2,7 @@ package dev.hawser.api;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -13,6 +14,11 @@ import java.util.List;
 public record StoredEvent(String tenant, String stream, long version, long index, long timeMillis, Event event) {
     /** Roughly what the objects around one event take. */
     private static final int OVERHEAD_BYTES = 512;
+
+    /** When it happened: the time that its writer gave or, without one, when it was appended. */
+    public Instant occurredAt() {
+        return event.occurredAt() != null ? event.occurredAt() : Instant.ofEpochMilli(timeMillis);
+    }
 
     /** The size of these events' data and metadata. */
     public static long dataBytes(List<StoredEvent> events) {

@@ -17,13 +17,13 @@ public record StreamAppend(String stream, long expectedVersion, List<Event> even
 
     /** Laid out as a stored section is, so that a node can copy it and write the first version over the expected one. */
     public void write(WireWriter out) {
-        out.i64(expectedVersion).string(stream).list(events, Event::write);
+        out.i64(expectedVersion).string(stream).list(events, Event::writeWithTime);
     }
 
     public static StreamAppend read(WireReader in) {
         long expected = in.i64();
         WireReader.require(expected >= Request.Append.ANY_VERSION && expected < WireReader.MAX_NUMBER,
                 "bad expected version");
-        return new StreamAppend(in.string(), expected, in.list(Limits.APPEND_EVENTS, Event::read));
+        return new StreamAppend(in.string(), expected, in.list(Limits.APPEND_EVENTS, Event::readWithTime));
     }
 }

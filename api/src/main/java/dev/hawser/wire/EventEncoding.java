@@ -28,6 +28,10 @@ public final class EventEncoding {
         out.number(time.getEpochSecond() - FIRST_SECOND).number(time.getNano());
     }
 
+    public static Instant readTime(WireReader in) {
+        return Instant.ofEpochSecond(readEpochSecond(in), readNanos(in));
+    }
+
     /** The first half of a time, which {@link #readNanos} must follow. */
     public static long readEpochSecond(WireReader in) {
         long second = in.number() + FIRST_SECOND;

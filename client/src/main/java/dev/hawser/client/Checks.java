@@ -42,6 +42,7 @@ final class Checks {
             }
             problem = either(either(name("tenant name", read.tenant()), name("stream name", read.stream())),
                     either(number("first version", read.from()), number("limit", read.limit())));
+            problem = either(problem, name("event id", read.id()));
         } else if (request instanceof Request.Feed feed) {
             problem = either(either(name("tenant name", feed.tenant()), name("stream name", feed.stream())),
                     either(either(number("shard", feed.shard()), number("position", feed.after())),

@@ -6,6 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.handler.ssl.SslContext;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -154,6 +156,22 @@ public final class HawserClient implements AutoCloseable {
     public CompletableFuture<Reply.Page> readAsync(String tenant, String stream, ReadOptions options) {
         return ask(new Request.Read(key, tenant, stream, options.from(), options.limit(), options.descending(),
                 options.token()), Reply.Page.class);
+    }
+
+    /** The stream's event with this id, if it has one. The answer is linearizable. */
+    public Optional<StoredEvent> event(String tenant, String stream, String id) {
+        return event(tenant, stream, id, null);
+    }
+
+    /** With a token, any replica answers once it has that write. */
+    public Optional<StoredEvent> event(String tenant, String stream, String id, @Nullable String token) {
+        return await(() -> eventAsync(tenant, stream, id, token), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<Optional<StoredEvent>> eventAsync(String tenant, String stream, String id,
+            @Nullable String token) {
+        return ask(Request.Read.byId(key, tenant, stream, Objects.requireNonNull(id), token), Reply.Page.class,
+                page -> page.events().stream().findFirst());
     }
 
     /**

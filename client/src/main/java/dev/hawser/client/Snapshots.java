@@ -40,6 +40,6 @@ final class Snapshots {
 
     static Event of(Event event) {
         return new Event(event.id(), event.type(), event.data().clone(), event.json(),
-                event.hasMetadata() ? event.metadata().clone() : event.metadata());
+                event.hasMetadata() ? event.metadata().clone() : event.metadata(), event.occurredAt());
     }
 }

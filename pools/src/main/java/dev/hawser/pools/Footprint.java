@@ -35,7 +35,7 @@ public final class Footprint {
                 bytes += of(append);
             }
         } else if (request instanceof Request.Read read) {
-            bytes += of(read.tenant()) + of(read.stream()) + of(read.token());
+            bytes += of(read.tenant()) + of(read.stream()) + of(read.token()) + of(read.id());
         } else if (request instanceof Request.Feed feed) {
             bytes += of(feed.tenant()) + of(feed.stream());
         } else if (request instanceof Request.Streams streams) {

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.api.Anchor;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Change;
@@ -106,6 +106,10 @@ class CodecTest {
         assertTrue(refused > 0 && refused < ROUNDS, "both outcomes occur");
     }
 
+    private static List<StoredEvent> untimed(List<StoredEvent> events) {
+        return events.stream().filter(stored -> stored.event().occurredAt() == null).toList();
+    }
+
     @ParameterizedTest
     @MethodSource("codecs")
     void noPrefixOfAnEncodingDecodes(Codec<?> codec) {
@@ -113,7 +117,10 @@ class CodecTest {
         for (int round = 0; round < 10; round++) {
             // A field that a later release added at the end may be left out, and only the envelope's length shows that.
             byte[] bytes = codec.encode(switch (dice.pick(values)) {
-                case Reply.FeedPage page -> page.in(Anchor.UNKNOWN);
+                case Reply.FeedPage page ->
+                    new Reply.FeedPage(untimed(page.events()), page.through(), page.more(), page.anchors());
+                case Reply.Page page ->
+                    new Reply.Page(untimed(page.events()), page.next(), page.head(), page.token(), page.servedBy());
                 case Object other -> other;
             });
             IntStream.range(0, bytes.length).forEach(end -> assertNull(codec.check(Arrays.copyOf(bytes, end))));

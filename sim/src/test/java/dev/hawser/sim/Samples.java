@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
@@ -44,11 +45,15 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A small cluster that has been through a failover, a move and a rotation, and the values that it produced. */
 public final class Samples {
+    private static final StoredEvent TIMED = new StoredEvent("tenant-1", "s", 1, 1, 2,
+            Event.json("e", "T", "1").withOccurredAt(Instant.ofEpochSecond(3, 4)));
+
     public final World world = new World(new Dice(1), Shape.plain(4, 3, 2), null);
     public final List<Object> values = new ArrayList<>();
 
@@ -162,6 +167,9 @@ public final class Samples {
                 new Request.Batch(key, "tenant-1",
                         List.of(new StreamAppend("s", 3, List.of(Event.json("e", "T", "1"))))),
                 new Reply.Batch(List.of(new Reply.Appended(4, "token", 1), Reply.Failure.SKIPPED)),
+                new Request.Append(key, "tenant-1", "s", 3, List.of(TIMED.event())),
+                Request.Read.byId(key, "tenant-1", "s", "e", "token"),
+                new Reply.Page(List.of(TIMED), 0, 1, "token", 1), new Reply.FeedPage(List.of(TIMED), 1, false),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),

@@ -49,7 +49,8 @@ final class Reads {
     void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
         Function<History, @Nullable Reply> page = history -> unlessDenied(shard, pending,
-                pages(history).read(shard.id, read, tenant, own, pending));
+                pages(history).read(shard.id, EventLookup.resolve(history, shard.id, read, tenant), tenant, own,
+                        pending));
         Runnable serve = () -> offload(shard, pending,
                 history -> pages(history).isScan(shard.id, read, tenant)
                         ? scanLater(shard, pending, page)
@@ -69,7 +70,7 @@ final class Reads {
             Token token, Runnable otherwise) {
         Pages recent = new Pages(loop, loop.store.inMemory(), loop.store.trims());
         try {
-            if (hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
+            if (read.id() == null && hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
                 return unlessDenied(shard, pending, recent.read(shard.id, read, tenant, token, pending));
             }
         } catch (NotInMemoryException older) {

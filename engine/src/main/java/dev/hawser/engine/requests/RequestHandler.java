@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
@@ -37,6 +38,8 @@ public final class RequestHandler {
             .burst("too many requests wait for this node to look up their credential or tenant");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
+    private static final Reply.Failure NO_TIMES_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "occurred_at needs level 4; leave it out, or finish the upgrade with 'hawser cluster upgrade'");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
     /** What a request's wait for the directory has shown of this node's copy. */
@@ -174,6 +177,9 @@ public final class RequestHandler {
             reply.accept(new Reply.Failure(ErrorCode.MISROUTED, "this node serves no shard", 0, version));
         } else if (name != null && tenant == null) {
             retryAfterDirectorySync(request, reservation, version, sync, FORBIDDEN, reply);
+        } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Write write
+                && write.hasTimes()) {
+            retryAfterDirectorySync(request, reservation, version, sync, NO_TIMES_YET, reply);
         } else {
             Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version),
                     reply);
@@ -300,6 +306,9 @@ public final class RequestHandler {
 
     private @Nullable Reply read(Request.Read read, Tenant tenant, PendingRead pending) {
         String problem = Limits.nameProblem("stream name", read.stream());
+        if (problem == null && read.id() != null) {
+            problem = Limits.nameProblem("event id", read.id());
+        }
         if (problem != null || read.limit() < 1 || read.limit() > Limits.PAGE_EVENTS) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST,
                     problem != null ? problem : "the limit must be from 1 to " + Limits.PAGE_EVENTS);

@@ -26,7 +26,7 @@ interface Backend {
     CompletableFuture<Reply> send(Request request);
 
     /** The same, but "duplicate" is never the result of this node's own retry. Where it may be, the outcome is unknown. */
-    CompletableFuture<Reply> sendStrictly(Request.Append append);
+    CompletableFuture<Reply> sendStrictly(Request.Write append);
 
     /** For encoding large replies, which would hold up the other sockets of a connection's thread. */
     Executor bulk(Payer payer);

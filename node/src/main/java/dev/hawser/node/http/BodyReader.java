@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BodyReader {
     /** Data is inside the body, its events and one event. */
     private static final JsonText.Parsers BODIES = new JsonText.Parsers(3);
+    private static final JsonText.Parsers SEVERAL_APPENDS = new JsonText.Parsers(5);
     private static final JsonText.Parsers LINES = new JsonText.Parsers(1);
 
     interface Shape<T> {
@@ -67,6 +68,11 @@ final class BodyReader {
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
         return read(BODIES, "the body", bytes, shape);
+    }
+
+    /** For a body with several appends, whose events lie deeper. */
+    static <T> T readAppends(byte[] bytes, Shape<T> shape) {
+        return read(SEVERAL_APPENDS, "the body", bytes, shape);
     }
 
     /** For a line of an import, which is one event. */

@@ -1,9 +1,11 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Times;
 import dev.hawser.client.Events;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields of a new event, as they are read from its object. */
 final class EventFields {
-    static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata");
+    static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata", "occurred_at");
     private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);
 
     @Nullable
@@ -20,6 +22,7 @@ final class EventFields {
     private byte @Nullable [] json;
     private byte @Nullable [] binary;
     private byte[] metadata = {};
+    private @Nullable Instant occurredAt;
 
     /** Takes the value of one of {@link #NAMES}. */
     void read(String field, BodyReader body) throws IOException {
@@ -31,6 +34,7 @@ final class EventFields {
             case "type" -> type = body.isNull() ? "" : body.string(field);
             case "data" -> json = body.rawValue();
             case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);
+            case "occurred_at" -> occurredAt = body.isNull() ? null : time(body, field);
             default -> binary = body.isNull() ? null : base64(body, body.string(field));
         }
     }
@@ -44,7 +48,15 @@ final class EventFields {
         if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
-        return new Event(id != null ? id : Events.newId(), type, data, binary == null, metadata);
+        return new Event(id != null ? id : Events.newId(), type, data, binary == null, metadata, occurredAt);
+    }
+
+    private static Instant time(BodyReader body, String field) throws IOException {
+        try {
+            return Times.parse(field, body.string(field));
+        } catch (IllegalArgumentException e) {
+            throw body.refuse(String.valueOf(e.getMessage()));
+        }
     }
 
     private static byte[] base64(BodyReader body, String text) {

@@ -164,7 +164,9 @@ public final class EventJson {
         json.writeNumberField("version", stored.version());
         json.writeStringField("id", event.id());
         json.writeStringField("type", event.type());
-        json.writeStringField("time", Instant.ofEpochMilli(stored.timeMillis()).toString());
+        String time = Instant.ofEpochMilli(stored.timeMillis()).toString();
+        json.writeStringField("time", time);
+        json.writeStringField("occurred_at", event.occurredAt() == null ? time : event.occurredAt().toString());
         // That either is JSON is only the writer's claim: nodes do not parse what comes to the client port.
         payload("data", event.data(), event.json() && JsonText.problem(event.data()) == null, breaks);
         if (event.hasMetadata()) {

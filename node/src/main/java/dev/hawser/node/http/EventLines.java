@@ -148,7 +148,7 @@ public final class EventLines {
                 case "tenant" -> tenant = body.stringOrNumber(field);
                 case "stream" -> stream = body.stringOrNumber(field);
                 case "id" -> event.id = body.stringOrNumber(field);
-                case "type", "data", "data_base64", "metadata" -> event.read(field, body);
+                case "type", "data", "data_base64", "metadata", "occurred_at" -> event.read(field, body);
                 default -> body.rawValue();
             }
         }

@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.BatchTally;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -35,9 +36,12 @@ final class Forwarder {
     private CompletableFuture<Reply> send(Request request, boolean strict) {
         CompletableFuture<Reply> result = new CompletableFuture<>();
         local.accept(request, reply -> {
-            if (reply instanceof Reply.Failure here && (here.isBurst() || anotherMayServe(request, here.code()))) {
+            BatchTally tally = request instanceof Request.Batch batch ? new BatchTally(batch) : null;
+            Reply setback = tally == null ? reply : tally.add(reply);
+            if (setback instanceof Reply.Failure here && (here.isBurst() || anotherMayServe(request, here.code()))) {
                 forwarded.increment();
-                (strict ? strictRemote : remote).accept(request, there -> result.complete(settle(here, there, strict)));
+                (strict ? strictRemote : remote).accept(request, there -> result
+                        .complete(tally == null ? settle(here, there, strict) : settle(tally, reply, there, strict)));
             } else {
                 result.complete(reply);
             }
@@ -57,6 +61,15 @@ final class Forwarder {
             case UNAVAILABLE, BEHIND, OUTCOME_UNKNOWN -> !tokenRead;
             default -> false;
         };
+    }
+
+    private static Reply settle(BatchTally tally, Reply here, Reply there, boolean strict) {
+        if (here instanceof Reply.Failure whole
+                && (there instanceof Reply.Failure || whole.code() != ErrorCode.OUTCOME_UNKNOWN)) {
+            return settle(whole, there, strict);
+        }
+        tally.add(there);
+        return tally.conclude(false, strict);
     }
 
     /** A refusal of the second attempt does not show that the first wrote nothing, and nor does a duplicate. */

@@ -214,7 +214,7 @@ public final class HttpServer implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+        public CompletableFuture<Reply> sendStrictly(Request.Write append) {
             return forwarder.sendStrictly(append);
         }
     }

@@ -1,9 +1,11 @@
 package dev.hawser.node.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -88,15 +90,16 @@ final class Problem extends RuntimeException {
     }
 
     Response response() {
-        byte[] body = JsonWriting.object(256, json -> {
-            json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
-            json.writeNumberField("status", status);
-            json.writeStringField("code", code);
-            json.writeStringField("detail", detail);
-            for (Map.Entry<String, Long> number : numbers.entrySet()) {
-                json.writeNumberField(number.getKey(), number.getValue());
-            }
-        });
-        return new Response(status, "application/problem+json", body, headers);
+        return new Response(status, "application/problem+json", JsonWriting.object(256, this::writeFields), headers);
+    }
+
+    void writeFields(JsonGenerator json) throws IOException {
+        json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        json.writeNumberField("status", status);
+        json.writeStringField("code", code);
+        json.writeStringField("detail", detail);
+        for (Map.Entry<String, Long> number : numbers.entrySet()) {
+            json.writeNumberField(number.getKey(), number.getValue());
+        }
     }
 }

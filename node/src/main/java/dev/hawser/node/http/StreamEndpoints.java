@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -7,6 +8,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
 import dev.hawser.client.StreamList;
 import dev.hawser.client.feed.ReadAhead;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,13 +34,8 @@ final class StreamEndpoints {
         if (refusal != null) {
             throw Problem.of(refusal);
         }
-        // Stored events must come first, so if the first is new, all are, and a duplicate is this node's own retry.
-        boolean allNew = body.firstIdIsNew();
-        int count = body.events().size();
-        return (allNew ? backend.send(append) : backend.sendStrictly(append)).thenApplyAsync(reply -> {
-            Reply.Appended done = Problem.expect(Reply.Appended.class, reply);
-            return appended(allNew ? new Reply.Appended(done.version(), done.token(), count) : done);
-        }, call.loop());
+        return (body.firstIdIsNew() ? backend.send(append) : backend.sendStrictly(append))
+                .thenApplyAsync(reply -> appended(body.told(Problem.expect(Reply.Appended.class, reply))), call.loop());
     }
 
     CompletableFuture<Response> read(HttpCall call) {
@@ -58,6 +55,24 @@ final class StreamEndpoints {
                             ? backend.bulk(call.reservation().payer())
                             : call.loop());
         });
+    }
+
+    CompletableFuture<Response> event(HttpCall call) {
+        String key = call.key();
+        call.target().allow("token");
+        String id = call.name("event id", 6);
+        return backend
+                .send(Request.Read.byId(key, call.tenant(), call.name("stream name", 4), id,
+                        call.target().text("token")))
+                .thenApply(call::keep).thenApplyAsync(reply -> {
+                    Reply.Page page = Problem.expect(Reply.Page.class, reply);
+                    if (page.events().isEmpty()) {
+                        throw new Problem(404, "not_found", "the stream has no event with the id " + Problem.quote(id))
+                                .withNumber("served_by", page.servedBy());
+                    }
+                    return Response.page(EventJson.pieces(page.events(),
+                            (json, place) -> json.event(page.events().get(place), false, EventJson.Breaks.KEPT, null)));
+                }, call.loop());
     }
 
     CompletableFuture<Response> list(HttpCall call) {
@@ -95,12 +110,18 @@ final class StreamEndpoints {
     }
 
     private static Response appended(Reply.Appended appended) {
-        return Response.json(appended.duplicate() ? 200 : 201, JsonWriting.object(192, json -> {
-            json.writeNumberField("version", appended.version());
-            json.writeStringField("token", appended.token());
-            json.writeBooleanField("duplicate", appended.duplicate());
-            json.writeNumberField("written", appended.written());
-        }));
+        return Response.json(status(appended), JsonWriting.object(192, json -> writeFields(appended, json)));
+    }
+
+    static int status(Reply.Appended appended) {
+        return appended.duplicate() ? 200 : 201;
+    }
+
+    static void writeFields(Reply.Appended appended, JsonGenerator json) throws IOException {
+        json.writeNumberField("version", appended.version());
+        json.writeStringField("token", appended.token());
+        json.writeBooleanField("duplicate", appended.duplicate());
+        json.writeNumberField("written", appended.written());
     }
 
     private static Response listing(StreamList page) {

@@ -77,7 +77,7 @@ class ConnectionTest implements Backend {
     }
 
     @Override
-    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+    public CompletableFuture<Reply> sendStrictly(Request.Write append) {
         strict.add(append);
         return send(append);
     }

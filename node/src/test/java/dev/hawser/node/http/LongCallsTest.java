@@ -197,7 +197,7 @@ class LongCallsTest implements Backend {
     }
 
     @Override
-    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+    public CompletableFuture<Reply> sendStrictly(Request.Write append) {
         return send(append);
     }
 

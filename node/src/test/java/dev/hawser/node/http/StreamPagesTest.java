@@ -94,7 +94,7 @@ class StreamPagesTest implements Backend {
     }
 
     @Override
-    public CompletableFuture<Reply> sendStrictly(Request.Append append) {
+    public CompletableFuture<Reply> sendStrictly(Request.Write append) {
         return send(append);
     }
 

@@ -17,6 +17,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -125,6 +126,7 @@ public final class Lies {
             case Long number -> otherNumber(number, WireReader.MAX_NUMBER);
             case Integer number -> (int) otherNumber(number, Integer.MAX_VALUE - 1);
             case Boolean flag -> !flag;
+            case Instant time -> time.plusNanos(1);
             case String text -> text + "x";
             case Set<?> names -> Set.of("x" + names.size());
             case Hash hash -> new Hash(hash.a(), hash.b(), hash.c(), hash.d() ^ 1L << dice.nextInt(Long.SIZE));
