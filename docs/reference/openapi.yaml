@@ -135,6 +135,11 @@ paths:
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
+        - $ref: '#/components/parameters/streamPrefix'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/feedToken'
+        - $ref: '#/components/parameters/whole_appends'
       responses:
         '200':
           description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
@@ -154,6 +159,11 @@ paths:
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
+        - $ref: '#/components/parameters/streamPrefix'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/feedToken'
+        - $ref: '#/components/parameters/whole_appends'
       responses:
         '200':
           description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
@@ -172,6 +182,11 @@ paths:
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
+        - $ref: '#/components/parameters/streamPrefix'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/feedToken'
+        - $ref: '#/components/parameters/whole_appends'
       responses:
         '200':
           description: A page. An EventSource, which accepts only text/event-stream, gets the feed as it grows.
@@ -271,6 +286,11 @@ paths:
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/onlyStream'
         - $ref: '#/components/parameters/all_tenants'
+        - $ref: '#/components/parameters/streamPrefix'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/feedToken'
+        - $ref: '#/components/parameters/whole_appends'
       requestBody:
         required: true
         content:
@@ -292,6 +312,9 @@ paths:
         - $ref: '#/components/parameters/name'
         - $ref: '#/components/parameters/onlyStream'
         - $ref: '#/components/parameters/all_tenants'
+        - $ref: '#/components/parameters/streamPrefix'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
       requestBody:
         required: true
         content:
@@ -497,6 +520,11 @@ components:
     accept_loss: {name: accept_loss, in: query, description: 'If a restore lost the cursor, go on from the cut.', schema: {type: boolean, default: false}}
     start: {name: start, in: query, description: Where to begin with no cursor or saved position., schema: {type: string, enum: [beginning, end]}}
     type: {name: type, in: query, description: Only events of these types., schema: {type: array, items: {type: string, minLength: 1}}}
+    streamPrefix: {name: prefix, in: query, description: Only streams whose names start with this., schema: {type: string}}
+    since: {name: since, in: query, description: Only events that occurred at or after this time., schema: {type: string, format: date-time}}
+    until: {name: until, in: query, description: Only events that occurred before this time., schema: {type: string, format: date-time}}
+    feedToken: {name: token, in: query, description: 'A commit token. The feed goes at least as far as that append, or is refused.', schema: {type: string, minLength: 1}}
+    whole_appends: {name: whole_appends, in: query, description: Go past the limit rather than end inside an append., schema: {type: boolean}}
     wait: {name: wait, in: query, description: Seconds to wait for an event. More than 30 counts as 30., schema: {type: integer, minimum: 0, default: 5}}
     patience: {name: patience, in: query, description: Seconds that an event may wait for this worker., schema: {type: integer, minimum: 2, maximum: 3600, default: 4}}
     onlyStream: {name: stream, in: query, description: Share this stream's feed., schema: {$ref: '#/components/schemas/Name'}}
@@ -584,6 +612,7 @@ components:
       properties:
         tenant: {type: string, description: In feeds only.}
         stream: {type: string, description: In feeds only.}
+        ends_append: {type: boolean, description: In feeds only. Whether this is the last event of its append that the feed carries.}
         version: {$ref: '#/components/schemas/Version'}
         id: {type: string}
         type: {type: string}
@@ -749,6 +778,9 @@ components:
         version: {$ref: '#/components/schemas/Version'}
         stream: {type: [string, 'null']}
         all_tenants: {type: boolean}
+        prefix: {type: [string, 'null']}
+        since: {type: [string, 'null'], format: date-time}
+        until: {type: [string, 'null'], format: date-time}
         lag: {type: [integer, 'null'], format: int64, description: Events not passed. Null if the feed refuses the key or the cursor.}
         lag_capped: {type: boolean, description: Whether the count stopped early.}
         oldest_unread: {type: [string, 'null'], format: date-time}

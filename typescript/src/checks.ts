@@ -16,6 +16,12 @@ export function count(what: string, value: unknown): number {
   return value;
 }
 
+export function time(what: string, value: unknown): string {
+  if (!(value instanceof Date)) return text(what, value);
+  if (Number.isNaN(value.getTime())) throw badRequest(`${what} is an invalid Date`);
+  return value.toISOString();
+}
+
 /** An option that guards a call may be left out. It may not be undefined, which is what a lost value looks like. */
 export function guard<O extends object, T>(
   options: O,

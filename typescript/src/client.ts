@@ -2,7 +2,7 @@ import { Appends } from './appends.js';
 import { count, guard, only } from './checks.js';
 import { HawserError } from './errors.js';
 import type { EventShape } from './events.js';
-import { Feed, type FeedFilter } from './feed.js';
+import { Feed, FILTERS, type FeedFilter } from './feed.js';
 import { Cluster } from './net/cluster.js';
 import type { ConnectOptions } from './options.js';
 import { Tenant } from './tenant.js';
@@ -38,7 +38,7 @@ export class Hawser {
 
   /** The feed of all tenants, which takes a key for all of them. */
   feed<E extends EventShape = EventShape>(filter: FeedFilter = {}): Feed<E> {
-    only(filter, 'types');
+    only(filter, ...FILTERS);
     return new Feed(this.#cluster, '/v1', filter);
   }
 

@@ -30,6 +30,8 @@ export type StoredEvent<E extends EventShape = EventShape> = E & {
   /** The data's JSON exactly as it was stored, or undefined for a binary event. */
   dataJson: string | undefined;
   metadataJson: string | undefined;
+  /** In a feed, whether this is the last event of its append that the feed carries. */
+  endsAppend: boolean | undefined;
 };
 
 /** Those of a stored event, so that one can be appended elsewhere. Any other field would be dropped unseen. */
@@ -61,6 +63,7 @@ function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknow
     metadata: undefined,
     dataJson: undefined,
     metadataJson: undefined,
+    endsAppend: undefined,
   };
 }
 
@@ -93,6 +96,9 @@ export function decodeEvent<E extends EventShape>(json: Scanner, tenant = '', st
         break;
       case 'metadata_base64':
         event.metadata = Buffer.from(json.string(), 'base64');
+        break;
+      case 'ends_append':
+        event.endsAppend = json.value() === 'true';
         break;
       default:
         json.value();

@@ -1,6 +1,6 @@
 import { addAbortSignal, type Readable } from 'node:stream';
 import { createParser, type EventSourceMessage } from 'eventsource-parser';
-import { guard, only, text } from './checks.js';
+import { guard, only, text, time } from './checks.js';
 import { badRequest, HawserError } from './errors.js';
 import { decodeEvent, decodePage, type EventShape, type StoredEvent } from './events.js';
 import { waitOut } from './loops.js';
@@ -13,7 +13,19 @@ import { Scanner } from './scanner.js';
 export interface FeedFilter {
   /** Only events of these types. */
   types?: readonly string[];
+  /** Only streams whose names start with this. A cursor works only with the same `prefix`, `since` and `until`. */
+  prefix?: string;
+  /** Only events that occurred at or after this time. A string is in RFC 3339. */
+  since?: Date | string;
+  /** Only events that occurred before this time. */
+  until?: Date | string;
+  /** A commit token. The feed goes at least as far as that append, and is refused if that was lost. */
+  token?: string;
+  /** No page or batch ends inside an append. It goes past its limit instead. */
+  wholeAppends?: boolean;
 }
+
+export const FILTERS = ['types', 'prefix', 'since', 'until', 'token', 'wholeAppends'] as const;
 
 export interface FeedPlace {
   /** Where to go on from. Null, as in a position that was never saved, is the same as none. */
@@ -43,7 +55,21 @@ const SHORTEST_STREAM_MS = 250;
 /** A node that cannot read a shard may be cut off. It is left for another, but not more often than this. */
 const LEAST_STAY_MS = 5000;
 
-export function typesOf(filter: FeedFilter): string[] | undefined {
+/** The query parameters that a cursor keeps to. */
+export function boundsOf(filter: FeedFilter) {
+  return {
+    prefix: filter.prefix === '' ? undefined : guard(filter, 'prefix', text),
+    since: guard(filter, 'since', time),
+    until: guard(filter, 'until', time),
+  };
+}
+
+export function termsOf(filter: FeedFilter) {
+  const token = guard(filter, 'token', text);
+  return { ...boundsOf(filter), type: typesOf(filter), token, whole_appends: filter.wholeAppends };
+}
+
+function typesOf(filter: FeedFilter): string[] | undefined {
   return guard(filter, 'types', (what, types) => {
     if (!Array.isArray(types) || types.length === 0) throw badRequest(`${what} must name a type; leave it out for all`);
     return types.map((type) => text('a type', type));
@@ -54,13 +80,13 @@ export function typesOf(filter: FeedFilter): string[] | undefined {
 export class Feed<E extends EventShape = EventShape> {
   readonly #cluster: Cluster;
   readonly #path: string;
-  readonly #types: string[] | undefined;
+  readonly #terms: ReturnType<typeof termsOf>;
 
   /** @internal */
   constructor(cluster: Cluster, path: string, filter: FeedFilter) {
     this.#cluster = cluster;
     this.#path = `${path}/feed`;
-    this.#types = typesOf(filter);
+    this.#terms = termsOf(filter);
   }
 
   /** One page, without waiting for new events. */
@@ -92,7 +118,7 @@ export class Feed<E extends EventShape = EventShape> {
     // To start at the end for want of a cursor that went missing would skip events.
     const hasNone = place.cursor === null || (place.cursor === undefined && place.start !== 'end');
     const cursor = hasNone ? undefined : guard(place, 'cursor', text);
-    return this.#path + query({ cursor, start: place.start, accept_loss: place.acceptLoss, type: this.#types, limit });
+    return this.#path + query({ cursor, start: place.start, accept_loss: place.acceptLoss, ...this.#terms, limit });
   }
 
   async #page(place: FeedPlace, limit?: number, signal?: AbortSignal): Promise<FeedPage<E>> {
@@ -124,8 +150,9 @@ export class Feed<E extends EventShape = EventShape> {
     for await (const chunk of signal ? addAbortSignal(signal, body as Readable) : (body as Readable)) {
       parser.feed(chunk as string);
       const problem = messages.at(-1)?.event === 'problem' ? messages.pop() : undefined;
-      const cursor = messages.at(-1)?.id;
-      if (cursor) yield { events: await this.#events(messages.splice(0)), cursor };
+      const end = messages.findLastIndex(this.#mayEndBatch.bind(this));
+      const cursor = messages[end]?.id;
+      if (cursor) yield { events: await this.#events(messages.splice(0, end + 1)), cursor };
       if (problem) throw parseProblem(problem.data) ?? new HawserError('unavailable', problem.data);
       for (const comment of comments.splice(0)) {
         if (comment.startsWith('reconnect: ')) {
@@ -140,6 +167,12 @@ export class Feed<E extends EventShape = EventShape> {
     }
     if (performance.now() - opened < SHORTEST_STREAM_MS)
       throw new HawserError('unavailable', `${node.origin} ended the feed`);
+  }
+
+  /** The feed of all tenants sends pages, which the node has already cut as it was asked to. */
+  #mayEndBatch({ event, data }: EventSourceMessage): boolean {
+    if (!this.#terms.whole_appends || this.#path === '/v1/feed' || event) return true;
+    return decodeEvent(new Scanner(data)).endsAppend === true;
   }
 
   async #events(messages: EventSourceMessage[]): Promise<StoredEvent<E>[]> {
@@ -161,6 +194,6 @@ export class Feed<E extends EventShape = EventShape> {
     const path = `${streamPath(tenant, stream)}/events${query({ from: version, limit: 1 })}`;
     const [exact] = decodePage<Batch>(await this.#cluster.text({ method: 'GET', path }), tenant, stream).events;
     if (exact?.id !== event.id) throw new HawserError('unavailable', 'the log changed while it was being read');
-    Object.assign(event, exact);
+    Object.assign(event, exact, { endsAppend: event.endsAppend });
   }
 }

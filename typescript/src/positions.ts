@@ -15,6 +15,10 @@ export interface PositionStatus extends Position {
   /** The stream whose feed it is for, if it is for one. */
   stream: string | null;
   allTenants: boolean;
+  /** The filter that its readers must use. Times are in RFC 3339, since a Date would round them. */
+  prefix: string | null;
+  since: string | null;
+  until: string | null;
   /** The events that it has not passed, or null if this key cannot read its feed. */
   lag: number | null;
   /** Whether the count stopped early. */

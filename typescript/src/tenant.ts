@@ -2,7 +2,7 @@ import type { Appended, Appends } from './appends.js';
 import { count, guard, only, text } from './checks.js';
 import { badRequest } from './errors.js';
 import { decodePage, encodeEvent, type EventShape, type NewEvent, type StoredEvent } from './events.js';
-import { Feed, FULL_PAGE, type FeedFilter } from './feed.js';
+import { Feed, FILTERS, FULL_PAGE, type FeedFilter } from './feed.js';
 import type { Cluster } from './net/cluster.js';
 import { query, segment, streamPath, tenantPath } from './paths.js';
 import { Positions } from './positions.js';
@@ -106,7 +106,7 @@ export class Tenant<E extends EventShape = EventShape> {
 
   /** The tenant's feed, or one stream's. */
   feed(filter: FeedFilter & { stream?: string } = {}): Feed<E> {
-    only(filter, 'stream', 'types');
+    only(filter, 'stream', ...FILTERS);
     const stream = guard(filter, 'stream', text);
     return new Feed(this.#cluster, stream === undefined ? this.#path : streamPath(this.name, stream), filter);
   }

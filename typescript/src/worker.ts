@@ -1,7 +1,7 @@
 import { count, guard, only, text } from './checks.js';
 import { HawserError } from './errors.js';
 import { decodePage, type EventShape, type StoredEvent } from './events.js';
-import { FULL_PAGE, typesOf, type FeedFilter } from './feed.js';
+import { boundsOf, FILTERS, FULL_PAGE, termsOf, type FeedFilter } from './feed.js';
 import { waitOut } from './loops.js';
 import type { Cluster } from './net/cluster.js';
 import type { Request } from './net/request.js';
@@ -45,7 +45,7 @@ export async function work<E extends EventShape>(
 ): Promise<void> {
   only(
     options,
-    'types',
+    ...FILTERS,
     'stream',
     'allTenants',
     'start',
@@ -56,8 +56,8 @@ export async function work<E extends EventShape>(
     'onFenced',
   );
   const { signal, start, limit = FULL_PAGE } = options;
-  const scope = { stream: guard(options, 'stream', text), all_tenants: options.allTenants };
-  const terms = { ...scope, type: typesOf(options), start, limit, patience: guard(options, 'patienceSeconds', count) };
+  const scope = { stream: guard(options, 'stream', text), all_tenants: options.allTenants, ...boundsOf(options) };
+  const terms = { ...scope, ...termsOf(options), start, limit, patience: guard(options, 'patienceSeconds', count) };
   let ticket: string | undefined;
   // The handler never sees an empty batch, so it would take that batch's verdict for the one before.
   let awaitsVerdict = false;

@@ -283,3 +283,28 @@ test('a CommonJS script gets its answer and ends, though it never closes the cli
     '0\n',
   );
 });
+
+test('a feed keeps to its prefix and times, and says where each append ends', async (t) => {
+  const shop = await open(t);
+  const marks = (events) => events.map(({ id, endsAppend }) => id + (endsAppend ? '.' : '')).join(' ');
+  const large = (id) => ({ id, data: 'x'.repeat(100_000) });
+  await shop.append('narrow/1', [event('a'), event('b')]);
+  const { token } = await shop.append('wide', event('c'));
+  const filter = { prefix: 'narrow/', since: new Date(0), until: '9999-01-01T00:00:00+01:00', token };
+  const page = await shop.feed(filter).page({ limit: 1 });
+  assert.equal(marks(page.events), 'a');
+  await assert.rejects(shop.feed().page({ cursor: page.cursor }), { code: 'bad_token' });
+  assert.deepEqual((await shop.feed({ until: new Date(0) }).page()).events, []);
+
+  const live = shop.feed({ ...filter, wholeAppends: true }).follow();
+  assert.equal(marks((await live.next()).value.events), 'a b.');
+  await shop.append('narrow/2', ['d', 'e', 'f'].map(large));
+  assert.equal(marks((await live.next()).value.events), 'd e f.');
+  await live.return();
+
+  const stop = new AbortController();
+  const batches = [];
+  const handle = (events) => batches.push(marks(events)) === 2 && stop.abort();
+  await shop.work('narrow', handle, { ...filter, wholeAppends: true, limit: 1, signal: stop.signal });
+  assert.deepEqual(batches.sort(), ['a b.', 'd e f.']);
+});

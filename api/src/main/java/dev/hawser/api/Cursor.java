@@ -30,6 +30,8 @@ public final class Cursor {
      */
     private static final int FORMAT_2 = 2;
     private static final int FORMAT = 3;
+    /** A feed's filter, and then a cursor in one of the formats above. */
+    private static final int FILTERED = 4;
     private static final int CHECK_BYTES = 9;
     private static final int MOST_SHARDS = 1 << 16;
     private static final int HAS_SKIP = 1;
@@ -43,10 +45,14 @@ public final class Cursor {
      * @param tenant null for every tenant
      * @param stream null for every stream
      */
-    public record Feed(String cluster, @Nullable String tenant, @Nullable String stream) {}
+    public record Feed(String cluster, @Nullable String tenant, @Nullable String stream, FeedFilter filter) {
+        public Feed(String cluster, @Nullable String tenant, @Nullable String stream) {
+            this(cluster, tenant, stream, FeedFilter.NONE);
+        }
+    }
 
     /**
-     * A place in one shard: past every entry up to {@code after}, and past {@code skip} events of the next one.
+     * A place in one shard: past every entry up to {@code after}, and past {@code skip} of the feed's events in the next one.
      *
      * @param slot the shard's rank among the feed's shards
      * @param fingerprint that of {@link #seen()}
@@ -119,6 +125,9 @@ public final class Cursor {
 
     private static Cursor read(WireReader in, Feed expected) {
         int format = in.u8();
+        FeedFilter filter = format == FILTERED ? FeedFilter.read(in) : FeedFilter.NONE;
+        WireReader.require(filter.problem() == null, "no feed has this filter");
+        format = filter.isEmpty() ? format : in.u8();
         WireReader.require(format >= FORMAT_1 && format <= FORMAT, "unknown format");
         String stream = format != FORMAT_1 ? in.optional(WireReader::string) : expected.stream;
         int turns = in.smallNumber();
@@ -143,7 +152,8 @@ public final class Cursor {
                 .distinct().toList().equals(List.of(Anchor.ORIGINAL)))) {
             places.replaceAll(place -> place.fingerprint == Anchor.UNKNOWN ? place : original(place));
         }
-        Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream), places.toArray(Place[]::new));
+        Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream, filter),
+                places.toArray(Place[]::new));
         cursor.turnTo(turns % places.size(), markedInTurn ? 0 : turns / places.size());
         return cursor;
     }
@@ -235,7 +245,8 @@ public final class Cursor {
         boolean marksTurn = marks && Arrays.stream(places).anyMatch(place -> place.skip > 0)
                 && Arrays.stream(places).noneMatch(Cursor::takesMark)
                 && places.length <= Integer.MAX_VALUE / (2 * LEAST_MARK);
-        WireWriter out = new WireWriter().u8(named ? FORMAT : FORMAT_2)
+        WireWriter out = feed.filter.isEmpty() ? new WireWriter() : feed.filter.write(new WireWriter().u8(FILTERED));
+        out.u8(named ? FORMAT : FORMAT_2)
                 .optional(feed.stream, (name, to) -> to.string(name))
                 .number(turn + (long) (marksTurn ? markIn(Arrays.asList(places)) : pagesInTurn) * places.length);
         if (named) {

@@ -83,15 +83,20 @@ public sealed interface Reply {
      * @param more whether committed entries follow it
      * @param anchors in log order, the entries at which a reader of this page may stop
      * @param history the {@linkplain Anchor#history history} of them all
+     * @param breaks in order, the places in {@code events} at which another append begins within one entry.
      */
     record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors,
-            int history) implements Reply {
+            int history, List<Integer> breaks) implements Reply {
         public FeedPage {
             for (Anchor anchor : anchors) {
                 if (anchor.history() != Anchor.UNKNOWN) {
                     throw new IllegalArgumentException("a page names its anchors' history once");
                 }
             }
+        }
+
+        public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors, int history) {
+            this(events, through, more, anchors, history, List.of());
         }
 
         public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors) {
@@ -103,7 +108,17 @@ public sealed interface Reply {
         }
 
         public FeedPage in(int ofHistory) {
-            return new FeedPage(events, through, more, anchors, ofHistory);
+            return new FeedPage(events, through, more, anchors, ofHistory, breaks);
+        }
+
+        /** Whether the event at this place is the page's last of its entry. */
+        public boolean endsEntry(int place) {
+            return place + 1 == events.size() || events.get(place + 1).index() != events.get(place).index();
+        }
+
+        /** Whether it is the page's last of its append. */
+        public boolean endsAppend(int place) {
+            return endsEntry(place) || Collections.binarySearch(breaks, place + 1) >= 0;
         }
 
         /** The entry at an index. Its fingerprint is unknown unless it is one of the anchors. */
@@ -117,7 +132,9 @@ public sealed interface Reply {
         public void write(WireWriter out) {
             out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
             if (EventTimes.anyStored(events)) {
-                EventTimes.write(events, out.number(Integer.toUnsignedLong(history)));
+                EventTimes.write(events, out.number(Integer.toUnsignedLong(history)).numbers(breaks));
+            } else if (!breaks.isEmpty()) {
+                out.number(Integer.toUnsignedLong(history)).numbers(breaks);
             } else {
                 Anchor.writeHistory(history, out);
             }
@@ -126,7 +143,13 @@ public sealed interface Reply {
         private static FeedPage read(WireReader in, int most) {
             FeedPage page = new FeedPage(in.list(most, StoredEvent::read), in.number(), in.bool(),
                     in.list(most, Anchor::read), Anchor.readHistory(in));
-            return new FeedPage(EventTimes.read(page.events, in), page.through, page.more, page.anchors, page.history);
+            if (!in.hasMore()) {
+                return page;
+            }
+            List<Integer> breaks = in.numbers(most);
+            WireReader.require(!breaks.isEmpty() || in.hasMore(), "an empty list of breaks is left out");
+            return new FeedPage(EventTimes.read(page.events, in), page.through, page.more, page.anchors, page.history,
+                    breaks);
         }
     }
 

@@ -131,9 +131,10 @@ public sealed interface Request {
      *     any that ends with no events and no more.
      * @param seen the last entry that the reader has seen. A log that does not hold it is another history: the request
      *     is refused.
+     * @param token a commit token of this shard, whose entry the log must hold
      */
     record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
-            int waitMillis, Anchor seen) implements Request {
+            int waitMillis, Anchor seen, FeedFilter filter, @Nullable String token) implements Request {
         /** A wait that finds nothing proves that there was nothing until this long before its end. */
         public static final int PROOF_AGE_MILLIS = 1000;
 
@@ -143,17 +144,37 @@ public sealed interface Request {
             this(key, tenant, stream, shard, after, limit, waitMillis, new Anchor(after, Anchor.UNKNOWN));
         }
 
+        public Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
+                int waitMillis, Anchor seen) {
+            this(key, tenant, stream, shard, after, limit, waitMillis, seen, FeedFilter.NONE, null);
+        }
+
         public Feed withLimit(int events) {
-            return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen);
+            return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen, filter, token);
         }
 
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(2).string(shown).optional(tenant, (text, to) -> to.string(text))
+            // Nodes of earlier releases know only the plain kind.
+            boolean plain = filter.isEmpty() && token == null;
+            out.u8(plain ? 2 : 20).string(shown).optional(tenant, (text, to) -> to.string(text))
                     .optional(stream, (text, to) -> to.string(text))
                     .number(shard).number(after).number(limit).number(waitMillis);
             seen.write(out);
+            if (!plain) {
+                filter.write(out).optional(token, (text, to) -> to.string(text));
+            }
             Anchor.writeHistory(seen.history(), out);
+        }
+
+        private static Feed read(WireReader in, boolean plain) {
+            Feed feed = new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
+                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(), Anchor.read(in));
+            FeedFilter filter = plain ? FeedFilter.NONE : FeedFilter.read(in);
+            String token = plain ? null : in.optional(WireReader::string);
+            WireReader.require(plain || !filter.isEmpty() || token != null, "a plain feed has its own kind");
+            return new Feed(feed.key, feed.tenant, feed.stream, feed.shard, feed.after, feed.limit, feed.waitMillis,
+                    feed.seen.in(Anchor.readHistory(in)), filter, token);
         }
     }
 
@@ -301,9 +322,7 @@ public sealed interface Request {
             case 0 -> Append.read(in, false);
             case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
                     in.optional(WireReader::string));
-            case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
-                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(),
-                    Anchor.read(in).in(Anchor.readHistory(in)));
+            case 2 -> Feed.read(in, true);
             case 3 -> new Locate(in.string(), in.string(), in.smallNumber());
             case 4 -> new Routes(in.string());
             case 5 -> new Call(in.string(), in.string(), in.bytes());
@@ -316,6 +335,7 @@ public sealed interface Request {
             case 16 -> Append.read(in, true);
             case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
             case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
+            case 20 -> Feed.read(in, false);
             default -> null;
         };
     }

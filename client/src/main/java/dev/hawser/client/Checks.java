@@ -47,6 +47,7 @@ final class Checks {
             problem = either(either(name("tenant name", feed.tenant()), name("stream name", feed.stream())),
                     either(either(number("shard", feed.shard()), number("position", feed.after())),
                             either(number("limit", feed.limit()), number("wait", feed.waitMillis()))));
+            problem = either(problem, either(feed.filter().problem(), name("token", feed.token())));
         } else if (request instanceof Request.Streams streams) {
             problem = either(either(name("tenant name", streams.tenant()), number("shard", streams.shard())),
                     Limits.listingProblem(streams.prefix(), streams.after(), streams.limit()));

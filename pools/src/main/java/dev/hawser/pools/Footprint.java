@@ -37,7 +37,7 @@ public final class Footprint {
         } else if (request instanceof Request.Read read) {
             bytes += of(read.tenant()) + of(read.stream()) + of(read.token()) + of(read.id());
         } else if (request instanceof Request.Feed feed) {
-            bytes += of(feed.tenant()) + of(feed.stream());
+            bytes += of(feed.tenant()) + of(feed.stream()) + of(feed.filter().prefix()) + of(feed.token());
         } else if (request instanceof Request.Streams streams) {
             bytes += of(streams.tenant()) + of(streams.prefix()) + of(streams.after());
         } else if (request instanceof Request.Locate locate) {

@@ -28,6 +28,9 @@ public interface StoreReads {
         return from;
     }
 
+    /** Says that these versions of a stream are about to be read, from the first towards the last, which may be the lower. */
+    default void expectVersions(int shard, Id128 streamKey, long first, long last) {}
+
     /** Whether reading has taken so long that a page should end with what it has. */
     default boolean isSlow() {
         return false;

@@ -2,6 +2,7 @@ package dev.hawser.cli.events;
 
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.node.http.EventJson.Breaks;
 import java.nio.ByteBuffer;
@@ -23,15 +24,13 @@ final class EventPrinter implements AutoCloseable {
 
     private final Terminal terminal;
     private final Format format;
-    private final boolean fromFeed;
     private final boolean mixesStreams;
     private boolean opened;
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
-    EventPrinter(Terminal terminal, Format format, boolean fromFeed, boolean mixesStreams) {
+    EventPrinter(Terminal terminal, Format format, boolean mixesStreams) {
         this.terminal = terminal;
         this.format = format;
-        this.fromFeed = fromFeed;
         this.mixesStreams = mixesStreams;
     }
 
@@ -42,9 +41,18 @@ final class EventPrinter implements AutoCloseable {
 
     /** Adds to the object. */
     void print(List<StoredEvent> events) {
+        print(events, (json, i) -> json.event(events.get(i), false, Breaks.SPACES, null));
+    }
+
+    /** Adds a stretch of a feed's batch to the object. */
+    void print(FeedBatch batch, int from, int to) {
+        print(batch.events().subList(from, to), (json, i) -> json.event(batch, from + i, Breaks.SPACES, null));
+    }
+
+    private void print(List<StoredEvent> events, EventJson.Each event) {
         String first = opened ? "," : OPENING;
         write(events,
-                (json, i) -> json.text(i == 0 ? first : ",").event(events.get(i), fromFeed, Breaks.SPACES, null));
+                (json, i) -> event.write(json.text(i == 0 ? first : ","), i));
         opened |= !events.isEmpty();
     }
 
@@ -57,8 +65,9 @@ final class EventPrinter implements AutoCloseable {
     }
 
     /** Prints a line for each event, with the cursor after it if there is one. */
-    void printLines(List<StoredEvent> events, IntFunction<@Nullable String> cursors) {
-        write(events, (json, i) -> json.event(events.get(i), fromFeed, Breaks.SPACES, cursors.apply(i)).text("\n"));
+    void printLines(FeedBatch batch, int from, int to, IntFunction<@Nullable String> cursors) {
+        write(batch.events().subList(from, to),
+                (json, i) -> json.event(batch, from + i, Breaks.SPACES, cursors.apply(from + i)).text("\n"));
     }
 
     /** Returns when all that was printed has left this process. */

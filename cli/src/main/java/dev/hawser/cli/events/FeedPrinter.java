@@ -78,11 +78,12 @@ final class FeedPrinter {
             CompletableFuture<FeedBatch> ahead = more && left > 0
                     ? feeds.pageAsync(scope, page.cursor(), pageSize())
                     : null;
-            List<StoredEvent> events = page.events();
+            FeedBatch printed = page;
+            int size = page.events().size();
             if (position == null || printer.makesOneObject()) {
-                printer.print(events);
+                printer.print(page, 0, size);
             } else {
-                deliver(page, 0, events.size(), (first, end) -> printer.print(events.subList(first, end)));
+                deliver(page, 0, size, (first, end) -> printer.print(printed, first, end));
                 position.delivered(page.cursor());
             }
             if (ahead == null) {
@@ -145,8 +146,8 @@ final class FeedPrinter {
         int first = (int) events.stream().takeWhile(event -> event.version() < from).count();
         int end = first + (int) Math.min(left, events.size() - first);
         // A cursor over every shard is larger than most events, so there only a batch's last line has one.
-        deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
-                i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
+        deliver(batch, first, end, (at, to) -> printer.printLines(batch, at, to,
+                i -> scope.tenant() != null || i == end - 1 ? batch.cursorAfter(i) : null));
         if (position != null && end == events.size() && batch.isProgress()) {
             position.delivered(batch.cursor());
         }
@@ -161,7 +162,7 @@ final class FeedPrinter {
                 FeedBatch batch = worker.next(wait);
                 List<StoredEvent> events = batch.events();
                 int end = (int) Math.min(left, events.size());
-                deliver(batch, 0, end, (at, to) -> printer.printLines(events.subList(at, to), _ -> null));
+                deliver(batch, 0, end, (at, to) -> printer.printLines(batch, at, to, _ -> null));
                 left -= end;
                 Reply.Failure trouble = worker.trouble();
                 note(trouble == null ? null : trouble.message());

@@ -1,5 +1,6 @@
 package dev.hawser.cli.events;
 
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -68,6 +69,18 @@ public final class ReadCommand extends HawserCommand {
     @Option(names = "--type", paramLabel = "TYPE", description = "Only events of this type. Repeat it for more.")
     List<String> types = new ArrayList<>();
 
+    @Option(names = "--prefix", paramLabel = "P", preprocessor = AnyText.class, description = "Only streams whose names begin with P.")
+    @Nullable
+    String prefix;
+
+    @Option(names = "--since", paramLabel = "TIME", description = "Only events that occurred at or after TIME, such as 2026-03-01T00:00:00Z.")
+    @Nullable
+    String since;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "Only events that occurred before TIME.")
+    @Nullable
+    String until;
+
     @Option(names = "--accept-loss", description = "If a restore lost the cursor's, position's or group's place, go on from the cut.")
     boolean acceptLoss;
 
@@ -98,9 +111,9 @@ public final class ReadCommand extends HawserCommand {
             throw CliException.usage("choose one of --raw and --json");
         }
         if (allTenants
-                && (stream != null || token != null || tenant.isEmpty() != (position == null && group == null))) {
+                && (stream != null || tenant.isEmpty() != (position == null && group == null))) {
             throw CliException
-                    .usage("--all-tenants takes no STREAM or --token, and a TENANT only with --position or --group");
+                    .usage("--all-tenants takes no STREAM, and a TENANT only with --position or --group");
         }
         if (!allTenants && tenant.isEmpty()) {
             throw CliException.usage("name a TENANT, or pass --all-tenants");
@@ -116,7 +129,13 @@ public final class ReadCommand extends HawserCommand {
         if (from() > 0 && (isEnd(where) || (!types.isEmpty() && !follow))) {
             throw CliException.usage("--from takes no --start end, and --type only with --follow");
         }
-        boolean asFeed = stream == null || follow || resumes || group != null || isEnd(where) || !types.isEmpty();
+        FeedScope scope = scope();
+        boolean filtered = !scope.filter().isEmpty();
+        if (filtered && (from() > 0 || backward)) {
+            throw CliException.usage("--prefix, --since and --until take neither --from nor --backward");
+        }
+        boolean asFeed = stream == null || follow || resumes || group != null || isEnd(where) || !types.isEmpty()
+                || filtered;
         if (asFeed && backward) {
             throw CliException.usage(
                     "--backward takes a stream, and none of --follow, --cursor, --position, --group, --start and --type");
@@ -129,19 +148,27 @@ public final class ReadCommand extends HawserCommand {
             throw CliException.usage("choose one of --from, --cursor and --position");
         }
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)));
-                EventPrinter printer = new EventPrinter(terminal(), format(), asFeed, stream == null)) {
+                EventPrinter printer = new EventPrinter(terminal(), format(), stream == null)) {
             if (asFeed) {
-                readFeed(client.atNode(node), printer);
+                readFeed(client.atNode(node), scope, printer);
             } else {
                 readStream(client.atNode(node), Objects.requireNonNull(stream), printer);
             }
         }
     }
 
-    private void readFeed(HawserClient client, EventPrinter printer) throws IOException {
+    private FeedScope scope() {
+        try {
+            return new FeedScope(allTenants ? null : tenant, stream, Set.copyOf(types))
+                    .withFilter(FeedFilter.parse(prefix, since, until)).withToken(token);
+        } catch (IllegalArgumentException badFilter) {
+            throw CliException.usage(String.valueOf(badFilter.getMessage()));
+        }
+    }
+
+    private void readFeed(HawserClient client, FeedScope scope, EventPrinter printer) throws IOException {
         Feeds feeds = Feeds.of(client);
         PositionSaver saver = position == null ? null : new PositionSaver(feeds.positions(tenant), position);
-        FeedScope scope = new FeedScope(allTenants ? null : tenant, stream, Set.copyOf(types));
         String start = saver == null ? cursor : saver.cursor();
         if (start == null && isEnd(where) && group == null) {
             start = feeds.end(scope);
@@ -149,13 +176,10 @@ public final class ReadCommand extends HawserCommand {
                 saver.delivered(start);
             }
         }
-        if (!allTenants) {
-            // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
-            List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
-                    ReadOptions.backward().withFrom(Math.max(1, from())).withLimit(1).withToken(token)).events();
-            if (start == null && stream != null && !nearest.isEmpty()) {
-                start = feeds.cursorAtAppend(nearest.getFirst());
-            }
+        if (stream != null && from() > 0) {
+            List<StoredEvent> nearest = client
+                    .read(tenant, stream, ReadOptions.backward().withFrom(from()).withLimit(1)).events();
+            start = nearest.isEmpty() ? null : feeds.cursorAtAppend(nearest.getFirst());
         }
         if (group != null) {
             String saved = acceptLoss ? feeds.positions(tenant).load(group).cursor() : null;

@@ -2,6 +2,7 @@ package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
 import dev.hawser.api.StoredEvent;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ public final class FeedBatch {
     private final Cursor start;
     private final List<Slice> slices;
     private final List<StoredEvent> events;
+    private final BitSet ends = new BitSet();
     private final boolean more;
 
     FeedBatch(Cursor start, List<Slice> slices, boolean more) {
@@ -18,10 +20,24 @@ public final class FeedBatch {
         this.slices = slices;
         this.events = slices.stream().flatMap(slice -> slice.events().stream()).toList();
         this.more = more;
+        int position = 0;
+        for (Slice slice : slices) {
+            for (int i = 0; i < slice.events().size(); i++) {
+                ends.set(position++, slice.ends().get(i));
+            }
+        }
     }
 
     public List<StoredEvent> events() {
         return events;
+    }
+
+    /**
+     * Whether {@code events().get(position)} is the last event of its append that this feed carries. No other event of its
+     * shard comes between those of one append.
+     */
+    public boolean endsAppend(int position) {
+        return ends.get(Objects.checkIndex(position, events.size()));
     }
 
     /** Resumes after this batch. */
@@ -30,7 +46,7 @@ public final class FeedBatch {
     }
 
     /**
-     * Whether the reader has moved past any of its tenants' events, be they of other types, so that {@link #cursor()} is worth
+     * Whether the reader has moved past any of its tenants' events, be they of other types, or past a long stretch that its filter leaves out, so that {@link #cursor()} is worth
      * saving. A cursor also moves past saved positions, so a reader that saved each new one would never rest.
      */
     public boolean isProgress() {

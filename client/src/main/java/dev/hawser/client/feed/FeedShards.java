@@ -52,7 +52,7 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
 
     private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen) {
         return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(slot), after,
-                limit, waitMillis, seen))
+                limit, waitMillis, seen, scope.filter(), null))
                 .exceptionally(error -> Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
     }
 }

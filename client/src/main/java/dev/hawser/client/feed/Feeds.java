@@ -1,7 +1,9 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -10,6 +12,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
+import dev.hawser.protocol.log.Token;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +34,8 @@ public final class Feeds {
     /** A page stops growing at this much event data. */
     public static final int PAGE_BYTES = 4 * Limits.PAGE_BYTES;
     private static final long AHEAD_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final Reply NO_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
+            "this is not a commit token that an append to this feed's tenant returned");
 
     /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
     public interface Sender {
@@ -201,7 +206,9 @@ public final class Feeds {
     @Nullable
     FeedScope scopeOf(String tenant, String cursor) {
         Cursor read = Cursor.decodePosition(cursor, new Cursor.Feed(cluster, tenant, null));
-        return read == null ? null : new FeedScope(read.feed().tenant(), read.feed().stream());
+        return read == null
+                ? null
+                : new FeedScope(read.feed().tenant(), read.feed().stream()).withFilter(read.feed().filter());
     }
 
     /**
@@ -243,8 +250,12 @@ public final class Feeds {
     }
 
     Cursor parse(@Nullable String text, FeedScope scope, int width) {
-        Cursor start = Cursor.start(new Cursor.Feed(cluster, scope.tenant(), scope.stream()), width);
+        Cursor start = Cursor.start(new Cursor.Feed(cluster, scope.tenant(), scope.stream(), scope.filter()), width);
         Cursor cursor = text == null ? start : Cursor.decode(text, start.feed());
+        if (cursor != null && !cursor.feed().filter().equals(scope.filter())) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "the cursor was read with "
+                    + cursor.feed().filter() + ", and works only with the same; this read has " + scope.filter()));
+        }
         if (cursor == null || !cursor.isOfSameFeed(start)) {
             throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "the cursor is damaged, or comes from"
                     + " another feed or cluster; pass one that this feed returned, or none to start at the beginning"));
@@ -253,6 +264,25 @@ public final class Feeds {
     }
 
     private CompletableFuture<FeedShards> shardsOf(FeedScope scope) {
+        String token = scope.token();
+        return token == null
+                ? locate(scope)
+                : locate(scope).thenCompose(shards -> confirm(scope, token).thenApply(held -> shards));
+    }
+
+    /** Only a fresh answer says that there is no more, so a reader reaches the token's entry if that is committed at all. */
+    private CompletableFuture<Reply.FeedPage> confirm(FeedScope scope, String text) {
+        Token token = Token.decodeUnchecked(text);
+        CompletableFuture<Reply> verdict = token == null
+                ? CompletableFuture.completedFuture(NO_TOKEN)
+                : sender.send(new Request.Feed(key, scope.tenant(), null, token.shard(), Cursor.END, 0, 0, Anchor.START,
+                        FeedFilter.NONE, text));
+        // Only its shard can make that request a bad one.
+        return verdict.thenApply(reply -> expect(Reply.FeedPage.class,
+                reply instanceof Reply.Failure failure && failure.code() == ErrorCode.BAD_REQUEST ? NO_TOKEN : reply));
+    }
+
+    private CompletableFuture<FeedShards> locate(FeedScope scope) {
         FeedShards known = latest;
         if (known != null && known.scope().equals(scope)) {
             return CompletableFuture.completedFuture(known);

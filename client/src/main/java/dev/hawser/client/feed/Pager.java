@@ -139,7 +139,7 @@ final class Pager {
             int slot = current.remove();
             Fetched reply = replies.get(i);
             if (!(reply instanceof Fetched.Refused refused)) {
-                take(reply.expect(Slice.class).first(limit - count));
+                take(reply.expect(Slice.class).first(limit - count, shards.scope().wholeAppends()));
             } else if (fetched) {
                 trouble = refused.failure();
                 waiting.add(slot);
@@ -174,6 +174,6 @@ final class Pager {
     }
 
     private boolean full() {
-        return count == limit || bytes >= Feeds.PAGE_BYTES;
+        return count >= limit || bytes >= Feeds.PAGE_BYTES;
     }
 }

@@ -2,10 +2,12 @@ package dev.hawser.client.feed;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +38,11 @@ public final class ReadAhead {
     }
 
     private record Shard(Feeds.Sender sender, String key, @Nullable String tenant, @Nullable String stream,
-            int id) implements Source {
+            FeedFilter filter, int id) implements Source {
         @Override
         public CompletableFuture<Reply> guess(long after, int limit) {
             return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, FeedShards.ANY_PREFIX,
-                    Anchor.START));
+                    Anchor.START, filter, null));
         }
 
         @Override
@@ -72,7 +74,7 @@ public final class ReadAhead {
                     || feed.waitMillis() == FeedShards.ANY_PREFIX) {
                 return sender.send(request);
             }
-            Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.shard());
+            Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.filter(), feed.shard());
             // No replica has compared a guess with what this reader saw, so the page itself must show it. Only a node can
             // judge a place that has no fingerprint, since that is lost if it is past a restore's cut.
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
@@ -154,9 +156,15 @@ public final class ReadAhead {
         while (to < events.size() && source.position(events.get(to)) == source.position(events.get(to - 1))) {
             to++;
         }
+        List<Integer> breaks = new ArrayList<>();
+        for (int place : page.breaks()) {
+            if (place > from && place < to) {
+                breaks.add(place - from);
+            }
+        }
         return new Reply.FeedPage(events.subList(from, to),
                 to == events.size() ? page.through() : source.position(events.get(to - 1)), true, page.anchors(),
-                page.history());
+                page.history(), breaks);
     }
 
     private void forget(Source source) {

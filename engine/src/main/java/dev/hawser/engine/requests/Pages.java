@@ -1,7 +1,5 @@
 package dev.hawser.engine.requests;
 
-import dev.hawser.api.Anchor;
-import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -26,8 +24,6 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
-import dev.hawser.storage.StoredBase;
-import dev.hawser.storage.Trims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,21 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class Pages {
     static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
             "the token does not name a committed entry of this tenant in this cluster, or is in a newer format");
-    static final Reply.Failure OTHER_HISTORY = Reply.Failure.of(ErrorCode.BAD_TOKEN,
-            "the cursor names an entry that this log does not hold, as after the cluster is put back from an older copy;"
-                    + " events that its reader saw may be gone, so resume from an earlier cursor, or from the start");
-    /** How many neighbours' entries one page of a feed passes over. */
-    private static final int FEED_SCAN_ENTRIES = 50_000;
     private static final int SHORT_PAGE_EVENTS = 16;
 
     private final LoopView loop;
     private final StoreReads store;
-    private final Trims trims;
 
-    Pages(LoopView loop, StoreReads store, Trims trims) {
+    Pages(LoopView loop, StoreReads store) {
         this.loop = loop;
         this.store = store;
-        this.trims = trims;
     }
 
     /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
@@ -110,7 +99,7 @@ public final class Pages {
         return indexed(shard, store.slot(shard, index));
     }
 
-    private static <T> T indexed(int shard, @Nullable T found) {
+    static <T> T indexed(int shard, @Nullable T found) {
         if (found == null) {
             throw new DamagedException(shard, 0);
         }
@@ -144,6 +133,10 @@ public final class Pages {
         Store.Head head = store.head(shard, key);
         int step = read.backward() ? -1 : 1;
         long version = firstVersion(read, head.version());
+        if (version >= 1 && version <= head.version()) {
+            store.expectVersions(shard, key, version,
+                    Math.clamp(version + step * (read.limit() - 1L), 1, head.version()));
+        }
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;
         long memory = 0;
@@ -180,100 +173,5 @@ public final class Pages {
         }
         Store.Slot slot = slot(token.shard(), token.position().index());
         return slot.position().equals(token.position()) && slot.owner() == tenant.id().high();
-    }
-
-    /** Whether this replica has committed that very entry. */
-    boolean holds(HostedShard shard, Anchor seen) {
-        return seen.index() <= shard.committed() && seen.matches(anchor(shard.id, seen.index()));
-    }
-
-    /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */
-    private Anchor anchor(int shard, long index) {
-        // A quiet shard's readers wait at its last trimmed entry, and must not need the archive for that.
-        StoredBase base = trims.base(shard);
-        if (base != null && base.trimmed().index() == index) {
-            return base.trimmed().anchor();
-        }
-        return index == 0 ? Anchor.START : slot(shard, index).position().anchor();
-    }
-
-    private void addAnchor(List<Anchor> anchors, int shard, long index) {
-        if (anchors.isEmpty() || anchors.getLast().index() < index) {
-            anchors.add(anchor(shard, index));
-        }
-    }
-
-    /** With a limit of 0 it stops before the first event, and says that there is more. */
-    Reply feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long asked, PendingRead pending) {
-        long committed = shard.committed();
-        long after = asked == Cursor.END ? committed : asked;
-        long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
-        List<StoredEvent> events = new ArrayList<>();
-        long bytes = 0;
-        long memory = 0;
-        List<Anchor> anchors = new ArrayList<>();
-        if (after <= committed) {
-            addAnchor(anchors, shard.id, after);
-        }
-        long through = after;
-        for (; through < end && (through == after || !store.isSlow()); through++) {
-            Store.Slot slot = slot(shard.id, through + 1);
-            long owner = slot.owner();
-            if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
-                continue;
-            }
-            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
-                break;
-            }
-            // A reader can stop after one of its entries, and another page can end just before one.
-            addAnchor(anchors, shard.id, through);
-            anchors.add(slot.position().anchor());
-            EntryView entry = view(shard.id, through + 1);
-            bytes += entry.weight();
-            for (int section = 0; section < entry.sections(); section++) {
-                if (!isPartOf(entry, section, feed, tenant)) {
-                    continue;
-                }
-                for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
-                    events.add(entry.stored(section, version));
-                    memory += Footprint.of(events.getLast());
-                }
-            }
-            if (!pending.mayKeep(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
-                return pending.outOfMemory();
-            }
-        }
-        if (through > after) {
-            addAnchor(anchors, shard.id, through);
-        }
-        return new Reply.FeedPage(events, through, through < committed, anchors);
-    }
-
-    /**
-     * Ends a last page before the control entries that end the log. No shard is archived for those alone, so a restore
-     * that loses no event would still lose a cursor past them.
-     */
-    Reply.FeedPage endAtEvents(Request.Feed feed, Reply.FeedPage page) {
-        int shard = feed.shard();
-        long floor = Math.max(feed.after() == Cursor.END ? 0 : feed.after(), trims.trimmed(shard));
-        long through = page.through();
-        while (!page.more() && through > floor && slot(shard, through).owner() == 0) {
-            through--;
-        }
-        if (through == page.through()) {
-            return page;
-        }
-        long end = through;
-        List<Anchor> anchors = new ArrayList<>(page.anchors());
-        anchors.removeIf(anchor -> anchor.index() > end);
-        addAnchor(anchors, shard, end);
-        return new Reply.FeedPage(page.events(), end, false, anchors, page.history());
-    }
-
-    /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
-    private boolean isPartOf(EntryView entry, int section, Request.Feed feed, @Nullable Tenant tenant) {
-        return (tenant == null || entry.tenantId().equals(tenant.id()))
-                && loop.directory.belongs(feed.shard(), entry.tenantId(), entry.tenant(), entry.stream(section))
-                && (feed.stream() == null || feed.stream().equals(entry.stream(section)));
     }
 }

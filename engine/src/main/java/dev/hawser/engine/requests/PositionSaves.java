@@ -5,6 +5,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.log.EventBatch;
@@ -42,6 +43,11 @@ final class PositionSaves {
             return badToken("this is not a cursor of this tenant's feed, of one of its streams or of all tenants;"
                     + " save one that the feed has just returned");
         }
+        if (!next.feed().filter().isEmpty() && loop.directory.level() < Build.FOURTH_LEVEL) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST,
+                    "a position of a feed with a prefix, since or until needs level "
+                            + Build.FOURTH_LEVEL + "; finish the cluster's upgrade");
+        }
         String old = version == 0 ? DELETED : savedText(history, shard, unsequenced, version);
         if (old.equals(DELETED)) {
             return null;
@@ -49,7 +55,8 @@ final class PositionSaves {
         Cursor saved = Cursor.decodePosition(old,
                 new Cursor.Feed(cluster, unsequenced.tenant(), next.feed().stream()));
         if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
-            return badToken("this position holds a cursor of another feed; give each feed's position its own name");
+            return badToken("this position holds a cursor of another feed, or of another prefix, since or until;"
+                    + " give each feed's position its own name");
         }
         if (saved != null && !deliberate && next.isBehind(saved)) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "the position is already past this cursor, so another"

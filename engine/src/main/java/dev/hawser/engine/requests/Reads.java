@@ -1,13 +1,10 @@
 package dev.hawser.engine.requests;
 
-import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
-import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -15,16 +12,12 @@ import dev.hawser.pools.Resource;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.NotInMemoryException;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
-    private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
-    private static final long PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(Request.Feed.PROOF_AGE_MILLIS);
     /** Even a read of one event may take a megabyte, so a payer with more reads than this waits for its turn. */
     private static final int FEW_READS = 32;
     private static final Reply.Failure TOKEN_NOT_REACHED = Reply.Failure.of(ErrorCode.BEHIND,
@@ -32,17 +25,12 @@ final class Reads {
     private static final Reply.Failure TOKEN_GIVEN_UP = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
             "the token names an entry that a recovery gave up; append its events again, with the same ids");
 
-    /** @param currentAt the page may say that nothing is new only if nothing was, anywhere, at this time */
-    private record FeedRead(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant,
-            long deadline, long currentAt) {}
-
     private final ShardSet set;
     private final Loop loop;
 
     Reads(ShardSet set) {
         this.set = set;
         loop = set.loop;
-
     }
 
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
@@ -68,7 +56,7 @@ final class Reads {
     /** The usual read, of one event that was just written, is less work than handing it to another thread and back. */
     private @Nullable Reply fromMemory(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant,
             Token token, Runnable otherwise) {
-        Pages recent = new Pages(loop, loop.store.inMemory(), loop.store.trims());
+        Pages recent = new Pages(loop, loop.store.inMemory());
         try {
             if (read.id() == null && hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
                 return unlessDenied(shard, pending, recent.read(shard.id, read, tenant, token, pending));
@@ -86,7 +74,7 @@ final class Reads {
             return reply;
         }
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
-                () -> pending.answer(wasRecovered(shard) ? TOKEN_GIVEN_UP : reply), shard::refusal));
+                () -> pending.answer(denial(shard)), shard::refusal));
         return null;
     }
 
@@ -106,12 +94,17 @@ final class Reads {
         }
     }
 
+    /** For a token that this log does not hold, once a majority has confirmed the log. */
+    static Reply.Failure denial(HostedShard shard) {
+        return wasRecovered(shard) ? TOKEN_GIVEN_UP : Pages.BAD_TOKEN;
+    }
+
     private static boolean wasRecovered(HostedShard shard) {
         return !shard.replica.history().equals(RecoveryRecord.NONE);
     }
 
     private Pages pages(History history) {
-        return new Pages(loop, history, loop.store.trims());
+        return new Pages(loop, history);
     }
 
     private static boolean hasFewReads(PendingRead pending) {
@@ -126,7 +119,7 @@ final class Reads {
         }
     }
 
-    private void inTurn(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
+    void inTurn(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
         loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending,
                 history -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.apply(history)));
     }
@@ -152,101 +145,7 @@ final class Reads {
                 shard::refusal));
     }
 
-    /** From any thread. */
-    void feed(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant) {
-        long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
-        long now = loop.platform.nanos();
-        FeedRead read = new FeedRead(shard, pending, feed, tenant, now + wait,
-                now + Math.max(0, wait - PROOF_AGE_NANOS));
-        Runnable begin = () -> scan(read, feed.after(), false);
-        loop.post(() -> {
-            if (wait == 0) {
-                prove(read, () -> scan(read, feed.after(), true));
-            } else if (shard.currency.isInDoubt()) {
-                prove(read, begin);
-            } else {
-                // Only a majority can tell a replica that lags the reader from a log shorter than the one it read.
-                whenCommitted(shard, pending, feed.seen().index(), Math.min(wait, loop.settings.failureNanos()), begin,
-                        () -> prove(read, begin));
-            }
-        });
-    }
-
-    /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
-    private void scan(FeedRead read, long after, boolean proven) {
-        Lineage lineage = new Lineage(loop.directory.eras(), read.shard.id,
-                read.shard.replica.log().committedHistory().forks());
-        // A node of an earlier release would refuse a cursor that names one.
-        int name = loop.directory.level() >= Build.FOURTH_LEVEL ? lineage.name() : Anchor.UNKNOWN;
-        inTurn(read.shard, read.pending, history -> {
-            Pages pages = pages(history);
-            Anchor seen = read.feed.seen();
-            boolean held = pages.holds(read.shard, seen);
-            if (!held && !proven) {
-                // It may be this replica whose history was given up.
-                loop.post(() -> prove(read, () -> scan(read, after, true)));
-                return null;
-            }
-            Reply.Failure lost = held && seen.fingerprint() != Anchor.UNKNOWN ? null : lineage.lossOf(seen);
-            if (lost != null || !held) {
-                return Objects.requireNonNullElse(lost, Pages.OTHER_HISTORY);
-            }
-            Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
-            if (!(reply instanceof Reply.FeedPage unnamed)) {
-                return reply;
-            }
-            Reply.FeedPage page = unnamed.in(name);
-            if (!page.events().isEmpty() || page.more() || proven) {
-                loop.counters.add(Counters.Kind.FEED_PAGES, 1);
-                return pages.endAtEvents(read.feed, page);
-            }
-            loop.post(() -> awaitMore(read, page));
-            return null;
-        });
-    }
-
-    private void awaitMore(FeedRead read, Reply.FeedPage empty) {
-        long left = read.deadline - loop.now();
-        if (left <= 0) {
-            endWait(read, empty);
-        } else {
-            whenCommitted(read.shard, read.pending, empty.through() + 1, left,
-                    () -> scan(read, empty.through(), false), () -> endWait(read, empty));
-        }
-    }
-
-    /** One proof serves all the waits that end soon after it, so idle readers cost little however many they are. */
-    private void endWait(FeedRead read, Reply.FeedPage empty) {
-        HostedShard shard = read.shard;
-        Runnable answer = () -> {
-            if (shard.committed() > empty.through()) {
-                scan(read, empty.through(), true);
-            } else {
-                Pages.serve(shard, set, read.pending, history -> pages(history).endAtEvents(read.feed, empty));
-            }
-        };
-        if (shard.isAnswering() && shard.currency.isProvenAt(read.currentAt)) {
-            answer.run();
-        } else {
-            prove(read, answer);
-        }
-    }
-
-    /** A replica that has just failed to prove itself will most likely fail again, so its readers soon go elsewhere. */
-    private void prove(FeedRead read, Runnable then) {
-        afterQuorumRead(read.shard, read.pending,
-                read.shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request(), then,
-                () -> unproven(read.shard));
-    }
-
-    private Reply.Failure unproven(HostedShard shard) {
-        return shard.isAnswering() && shard.replica.isLed()
-                ? Reply.Failure.of(ErrorCode.BEHIND, "node " + loop.self() + " cannot show that its replica of shard "
-                        + shard.id + " is current: it has fallen behind, or a majority is slow")
-                : shard.refusal();
-    }
-
-    private void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,
+    void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,
             Supplier<Reply.Failure> late) {
         shard.afterAudit(() -> {
             if (shard.isAnswering() && shard.replica.reachesMajority()) {
@@ -257,7 +156,7 @@ final class Reads {
         });
     }
 
-    private void whenCommitted(HostedShard shard, Pending pending, long index, long patience, Runnable serve,
+    void whenCommitted(HostedShard shard, Pending pending, long index, long patience, Runnable serve,
             Runnable expired) {
         shard.afterAudit(() -> {
             if (!shard.isAnswering()) {

@@ -18,6 +18,7 @@ import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Token;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +55,7 @@ public final class RequestHandler {
     private final DirectoryReads directoryReads;
     private final LostTenants lostTenants;
     private final Reads reads;
+    private final FeedReads feeds;
     private final Admission admission;
     private final Arrivals arrivals;
     private final AtomicInteger awaitingDirectory = new AtomicInteger();
@@ -69,6 +71,7 @@ public final class RequestHandler {
         this.freshness = freshness;
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
+        feeds = new FeedReads(shards, reads, lostTenants);
         arrivals = new Arrivals(loop);
         admission = new Admission(shards.fairQueue, loop.now());
     }
@@ -326,13 +329,11 @@ public final class RequestHandler {
     }
 
     private @Nullable Reply feed(Request.Feed feed, @Nullable Tenant tenant, PendingRead pending) {
-        if (tenant == null ? feed.shard() >= directory.shardCount() : !tenant.shards().contains(feed.shard())) {
-            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not part of this feed");
-        }
-        if (feed.limit() > Limits.PAGE_EVENTS) {
-            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
-        }
-        return startRead(feed.shard(), pending, shard -> reads.feed(shard, pending, feed, tenant));
+        Id128 tenantId = tenant == null ? null : tenant.id();
+        Reply.Failure refusal = feeds.refusal(feed, tenant);
+        return refusal != null
+                ? refusal
+                : startRead(feed.shard(), pending, shard -> feeds.feed(shard, pending, feed, tenantId));
     }
 
     private @Nullable Reply streams(Request.Streams request, Tenant tenant, PendingRead pending) {

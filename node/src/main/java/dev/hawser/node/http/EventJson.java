@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.text.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -110,19 +112,20 @@ public final class EventJson {
     /** @param added about how much {@code write} puts around and into an event */
     static List<ByteBuffer> pieces(List<StoredEvent> events, int pieceBytes, ToIntFunction<StoredEvent> added,
             Each write) {
-        List<Piece> pieces = cut(events, Integer.MAX_VALUE, pieceBytes, added);
+        List<Piece> pieces = cut(events, Integer.MAX_VALUE, pieceBytes, added, _ -> true);
         return pieces.size() == 1
                 ? List.of(pieces.getFirst().encode(write))
                 : pieces.parallelStream().map(piece -> piece.encode(write)).toList();
     }
 
-    /** Each piece ends at {@code limit} events, or with the one that takes it to its size. */
-    static List<Piece> cut(List<StoredEvent> events, int limit, int pieceBytes, ToIntFunction<StoredEvent> added) {
+    /** Each piece ends at {@code limit} events, or with the one that takes it to its size, or else at the next after which it may. */
+    static List<Piece> cut(List<StoredEvent> events, int limit, int pieceBytes, ToIntFunction<StoredEvent> added,
+            IntPredicate mayEndAfter) {
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
             int bytes = 0;
-            while (to < events.size() && to - from < limit && bytes < pieceBytes) {
+            while (to < events.size() && ((to - from < limit && bytes < pieceBytes) || !mayEndAfter.test(to - 1))) {
                 StoredEvent event = events.get(to++);
                 bytes += FIELD_BYTES + event.event().size() + added.applyAsInt(event);
             }
@@ -132,12 +135,20 @@ public final class EventJson {
     }
 
     /** An object of the events, and then of other fields. */
-    static List<ByteBuffer> page(List<StoredEvent> events, boolean withOrigin, Breaks breaks,
-            JsonWriting.Fields others) {
+    static List<ByteBuffer> page(List<StoredEvent> events, JsonWriting.Fields others) {
+        return page(events, (json, i) -> json.event(events.get(i), false, Breaks.KEPT, null), others);
+    }
+
+    /** The same for a stretch of a feed's batch. */
+    static List<ByteBuffer> page(FeedBatch batch, int from, int to, Breaks breaks, JsonWriting.Fields others) {
+        return page(batch.events().subList(from, to), (json, i) -> json.event(batch, from + i, breaks, null), others);
+    }
+
+    private static List<ByteBuffer> page(List<StoredEvent> events, Each event, JsonWriting.Fields others) {
         List<ByteBuffer> page = new ArrayList<>();
         page.add(ByteBuffer.wrap("{\"events\":[".getBytes(StandardCharsets.US_ASCII)));
         page.addAll(pieces(events,
-                (json, i) -> json.text(i == 0 ? "" : ",").event(events.get(i), withOrigin, breaks, null)));
+                (json, i) -> event.write(json.text(i == 0 ? "" : ","), i)));
         byte[] end = JsonWriting.object(256, others);
         page.add(
                 ByteBuffer.allocate(end.length + 1).put((byte) ']').put((byte) ',').put(end, 1, end.length - 1).flip());
@@ -152,8 +163,24 @@ public final class EventJson {
     /** Adds an event as an object. Feeds mix streams, so they ask for the origin. */
     public EventJson event(StoredEvent stored, boolean withOrigin, Breaks breaks, @Nullable String cursor)
             throws IOException {
-        Event event = stored.event();
         json.writeStartObject();
+        fields(stored, withOrigin, breaks, cursor);
+        json.writeEndObject();
+        return this;
+    }
+
+    /** Adds one of a feed's events, which also says whether its append ends with it. */
+    public EventJson event(FeedBatch batch, int position, Breaks breaks, @Nullable String cursor) throws IOException {
+        json.writeStartObject();
+        fields(batch.events().get(position), true, breaks, cursor);
+        json.writeBooleanField("ends_append", batch.endsAppend(position));
+        json.writeEndObject();
+        return this;
+    }
+
+    private void fields(StoredEvent stored, boolean withOrigin, Breaks breaks, @Nullable String cursor)
+            throws IOException {
+        Event event = stored.event();
         if (cursor != null) {
             json.writeStringField("cursor", cursor);
         }
@@ -172,8 +199,6 @@ public final class EventJson {
         if (event.hasMetadata()) {
             payload("metadata", event.metadata(), JsonText.objectProblem(event.metadata()) == null, breaks);
         }
-        json.writeEndObject();
-        return this;
     }
 
     private void payload(String field, byte[] bytes, boolean isJson, Breaks breaks) throws IOException {

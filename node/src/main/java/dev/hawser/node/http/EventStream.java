@@ -40,6 +40,7 @@ final class EventStream implements Response.Chunks {
     private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
+    private final boolean wholeAppends;
     private final int pageEvents;
     private final int pageBytes;
     private final ToIntFunction<StoredEvent> framing;
@@ -59,6 +60,7 @@ final class EventStream implements Response.Chunks {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
+        this.wholeAppends = scope.wholeAppends();
         this.pageEvents = pageEvents;
         this.pageBytes = Math.max(PIECE_BYTES, CURSORS_A_PAGE * ID_BYTES_A_SHARD * width);
         this.framing = framing(scope, width);
@@ -154,16 +156,16 @@ final class EventStream implements Response.Chunks {
         List<StoredEvent> events = batch.events();
         saidMore = inPages && batch.more();
         if (events.isEmpty()) {
-            unsent.add(() -> CompletableFuture.completedFuture(page(batch.cursor(), events, false)));
+            unsent.add(() -> CompletableFuture.completedFuture(page(batch, new EventJson.Piece(0, 0, 0))));
         } else if (inPages) {
             // Each in its turn: the cursors of many short pages would outgrow the reader's reservation.
-            EventJson.cut(events, pageEvents, pageBytes, framing).forEach(
+            EventJson.cut(events, pageEvents, pageBytes, framing, i -> !wholeAppends || batch.endsAppend(i)).forEach(
                     piece -> unsent.add(() -> CompletableFuture.supplyAsync(() -> page(batch, piece), encoder)));
         } else {
             EventJson
                     .pieces(events, PIECE_BYTES, framing,
                             (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
-                                    .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
+                                    .event(batch, i, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
                     .forEach(piece -> unsent.add(() -> CompletableFuture.completedFuture(List.of(piece))));
         }
     }
@@ -171,11 +173,8 @@ final class EventStream implements Response.Chunks {
     private static List<ByteBuffer> page(FeedBatch batch, EventJson.Piece piece) {
         boolean last = piece.to() == batch.events().size();
         String cursor = last ? batch.cursor() : batch.cursorAfter(piece.to() - 1);
-        return page(cursor, batch.events().subList(piece.from(), piece.to()), !last || batch.more());
-    }
-
-    private static List<ByteBuffer> page(String cursor, List<StoredEvent> events, boolean more) {
-        return message("id: " + cursor, FeedEndpoints.page(events, cursor, more, EventJson.Breaks.DATA_LINES));
+        return message("id: " + cursor, EventJson.page(batch, piece.from(), piece.to(), EventJson.Breaks.DATA_LINES,
+                FeedEndpoints.pageEnd(cursor, !last || batch.more())));
     }
 
     private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {

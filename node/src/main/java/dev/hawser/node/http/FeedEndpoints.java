@@ -1,18 +1,17 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.pools.Resource;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds, as pages or as server-sent events. */
@@ -70,9 +69,8 @@ final class FeedEndpoints {
     }
 
     private CompletableFuture<Response> read(HttpCall call, FeedScope whole) {
-        FeedScope scope = whole.withTypes(call.target().types().toArray(String[]::new));
         String key = call.key();
-        call.target().allow("cursor", "limit", "accept_loss", "start", "type");
+        FeedScope scope = narrow(whole, call.target(), "cursor", "accept_loss");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
         FeedLease lease = new FeedLease(sender, call.reservation());
@@ -83,7 +81,8 @@ final class FeedEndpoints {
             call.reserve(Resource.BULK_READS, 1);
             return from(call, feeds, scope, cursor, start -> feeds.pageAsync(scope, start, limit))
                     .thenApply(batch -> Response
-                            .page(page(batch.events(), batch.cursor(), batch.more(), EventJson.Breaks.KEPT)));
+                            .page(EventJson.page(batch, 0, batch.events().size(), EventJson.Breaks.KEPT,
+                                    pageEnd(batch.cursor(), batch.more()))));
         }
         call.reserve(Resource.STREAMS, 1);
         Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
@@ -124,10 +123,30 @@ final class FeedEndpoints {
         return target.choice("start", "beginning", "end");
     }
 
-    static List<ByteBuffer> page(List<StoredEvent> events, String cursor, boolean more, EventJson.Breaks breaks) {
-        return EventJson.page(events, true, breaks, json -> {
+    /** A feed as the query narrows it. The query may also have these other parameters. */
+    static FeedScope narrow(FeedScope whole, Target target, String... others) {
+        target.allow(Stream.concat(Stream.of(others),
+                Stream.of("start", "limit", "type", "prefix", "since", "until", "token", "whole_appends"))
+                .toArray(String[]::new));
+        try {
+            return whole.withTypes(target.types().toArray(String[]::new))
+                    .withFilter(FeedFilter.parse(target.text("prefix"), time(target, "since"), time(target, "until")))
+                    .withToken(target.text("token")).withWholeAppends(target.choice("whole_appends", "false", "true"));
+        } catch (IllegalArgumentException badFilter) {
+            throw Problem.badRequest(String.valueOf(badFilter.getMessage()));
+        }
+    }
+
+    /** An offset's plus sign arrives as a space unless the caller escapes it, and can mean nothing else there. */
+    private static @Nullable String time(Target target, String name) {
+        String text = target.text(name);
+        return text == null ? null : text.replaceFirst(" (?=\\d\\d:\\d\\d$)", "+");
+    }
+
+    static JsonWriting.Fields pageEnd(String cursor, boolean more) {
+        return json -> {
             json.writeStringField("cursor", cursor);
             json.writeBooleanField("more", more);
-        });
+        };
     }
 }

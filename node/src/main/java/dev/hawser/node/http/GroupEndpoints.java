@@ -13,7 +13,6 @@ import dev.hawser.client.feed.Worker;
 import dev.hawser.pools.Resource;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -69,7 +68,7 @@ final class GroupEndpoints {
             FeedBatch batch = worker.next(wait);
             Reply.Failure trouble = worker.trouble();
             String ticket = worker.ticket();
-            return Response.page(EventJson.page(batch.events(), true, EventJson.Breaks.KEPT, json -> {
+            return Response.page(EventJson.page(batch, 0, batch.events().size(), EventJson.Breaks.KEPT, json -> {
                 json.writeStringField("ticket", ticket);
                 json.writeBooleanField("fenced", !kept);
                 int[] shards = worker.shards().stream().mapToInt(shard -> shard).toArray();
@@ -110,10 +109,10 @@ final class GroupEndpoints {
 
     private static Group group(HttpCall call) {
         Target target = call.target();
-        target.allow("start", "type", "stream", "all_tenants", "limit", "wait", "patience");
         try {
-            FeedScope scope = new FeedScope(target.choice("all_tenants", "false", "true") ? null : call.tenant(),
-                    target.text("stream"), Set.copyOf(target.types()));
+            FeedScope scope = FeedEndpoints
+                    .narrow(new FeedScope(target.choice("all_tenants", "false", "true") ? null : call.tenant(),
+                            target.text("stream")), target, "stream", "all_tenants", "wait", "patience");
             return new Group(call.tenant(), call.name("group name", 4), scope, FeedEndpoints.startsAtEnd(target),
                     target.limit(), Duration.ofSeconds(target.number("patience", 0, Group.PATIENCE.toSeconds())));
         } catch (IllegalArgumentException outOfRange) {

@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Events;
@@ -99,6 +100,10 @@ public final class PositionEndpoints {
         json.writeNumberField("version", status.version());
         json.writeStringField("stream", scope == null ? null : scope.stream());
         json.writeBooleanField("all_tenants", scope != null && scope.tenant() == null);
+        FeedFilter filter = scope == null ? FeedFilter.NONE : scope.filter();
+        json.writeStringField("prefix", filter.prefix().isEmpty() ? null : filter.prefix());
+        json.writeStringField("since", Objects.toString(filter.since(), null));
+        json.writeStringField("until", Objects.toString(filter.until(), null));
         json.writeObjectField("lag", lag == null ? null : lag.events());
         json.writeBooleanField("lag_capped", lag != null && lag.more());
         json.writeStringField("oldest_unread", lag == null ? null : Objects.toString(lag.oldest(), null));

@@ -139,7 +139,7 @@ final class StreamEndpoints {
     }
 
     private static Response page(Reply.Page page) {
-        return Response.page(EventJson.page(page.events(), false, EventJson.Breaks.KEPT, json -> {
+        return Response.page(EventJson.page(page.events(), json -> {
             if (page.next() == 0) {
                 json.writeNullField("next");
             } else {

@@ -29,7 +29,7 @@ public record Token(int shard, LogPosition position) {
 
     /** Returns null unless the text is a token of this cluster and tenant. */
     public static @Nullable Token decode(String text, Hash cluster, Id128 tenantId) {
-        Token token = parse(text);
+        Token token = decodeUnchecked(text);
         // Comparing the text also refuses other spellings of the same bytes.
         return token != null
                 && MessageDigest.isEqual(token.encode(cluster, tenantId).getBytes(StandardCharsets.US_ASCII),
@@ -38,10 +38,11 @@ public record Token(int shard, LogPosition position) {
 
     /** Whether the text could be some tenant's token. */
     public static boolean isWellFormed(String text) {
-        return parse(text) != null;
+        return decodeUnchecked(text) != null;
     }
 
-    private static @Nullable Token parse(String text) {
+    /** What the text names if it is anybody's token, or null if it cannot be one. Only a log can tell whether it is. */
+    public static @Nullable Token decodeUnchecked(String text) {
         if (text.length() > MAX_CHARS) {
             return null;
         }

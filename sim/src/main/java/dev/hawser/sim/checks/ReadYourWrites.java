@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -18,7 +19,6 @@ import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Invocation;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.World;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,17 +131,34 @@ final class ReadYourWrites extends Check {
         require(isPrefix || LongStream.range(page.through(), call.committedBefore(feed.shard()))
                 .noneMatch(before -> log.get((int) before).entry.body() instanceof EventBatch),
                 () -> call + " ends at " + page.through() + ", before a committed append");
-        List<StoredEvent> expected = new ArrayList<>();
-        for (long index = feed.after() + 1; index <= page.through(); index++) {
-            if (log.get((int) index - 1).entry.body() instanceof EventBatch eventBatch
-                    && (feed.tenant() == null || feed.tenant().equals(eventBatch.unsequenced().tenant()))
-                    && (feed.stream() == null || feed.stream().equals(eventBatch.unsequenced().stream()))) {
-                for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-                    expected.add(eventBatch.stored(version, index));
-                }
-            }
-        }
+        List<StoredEvent> expected = LongStream.range(feed.after(), page.through()).boxed()
+                .flatMap(before -> log.get(before.intValue()).entry.events().stream())
+                .filter(event -> isOf(feed, event)).toList();
+        require(feed.token() == null || isCommitted(feed.token()), () -> call + " is served without its token's entry");
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
+    }
+
+    private static boolean isOf(Request.Feed feed, StoredEvent event) {
+        FeedFilter filter = feed.filter();
+        return (feed.tenant() == null || feed.tenant().equals(event.tenant()))
+                && (feed.stream() == null || feed.stream().equals(event.stream()))
+                && event.stream().startsWith(filter.prefix())
+                && (filter.since() == null || event.occurredAt().compareTo(filter.since()) >= 0)
+                && (filter.until() == null || event.occurredAt().compareTo(filter.until()) < 0);
+    }
+
+    private boolean isCommitted(String text) {
+        Token token = Token.decodeUnchecked(text);
+        History.Fact fact = token == null ? null : history.fact(token.position().hash());
+        return fact != null && history.isCommitted(fact);
+    }
+
+    /** Whether it has a token that is lost, or is not of that shard and tenant. */
+    private boolean hasBadToken(Request.Feed feed) {
+        String token = feed.token();
+        return token != null && (!isCommitted(token)
+                || Objects.requireNonNull(Token.decodeUnchecked(token)).shard() != feed.shard()
+                || (feed.tenant() != null && entryOf(token, feed.tenant()) == null));
     }
 
     /** Whether the shard's log, up to an index, holds the entry. Past a restore's cut, only a hash can show that. */
@@ -162,7 +179,7 @@ final class ReadYourWrites extends Check {
             boolean hadALoss = !history.directory().eras().all().isEmpty()
                     || (shard != null && history.keptAtLoss(shard) >= 0);
             require(hadALoss && (call.request instanceof Request.Feed feed
-                    ? !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard()))
+                    ? hasBadToken(feed) || !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard()))
                     : call.request instanceof Request.Read read
                             && entryOf(Objects.requireNonNull(read.token()), read.tenant()) == null),
                     () -> call + " is told of a loss, and nothing of it is lost");
@@ -180,7 +197,7 @@ final class ReadYourWrites extends Check {
             require(named == null || !named.entry.body().owner().equals(tenant(read.tenant()).id()),
                     () -> call + " has a good token refused");
         } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Feed feed) {
-            require(!holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard())),
+            require(hasBadToken(feed) || !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard())),
                     () -> call + " has a good cursor refused");
             world.reach(Landmark.OTHER_HISTORY_REFUSED, call.boot);
         }

@@ -6,9 +6,11 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -16,6 +18,7 @@ import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -251,7 +254,23 @@ public final class Clients implements Watcher {
         boolean everyone = dice.oneIn(4);
         return new Request.Feed(everyone ? world.keys.adminKey() : account.key, everyone ? null : account.tenant,
                 !everyone && dice.oneIn(4) ? dice.pick(STREAMS) : null, shard, seen.index(),
-                dice.among(0, 2, 100), dice.among(0, 0, 1, 300), seen);
+                dice.among(0, 2, 100), dice.among(0, 0, 1, 300), seen, dice.oneIn(2) ? filter(log) : FeedFilter.NONE,
+                dice.oneIn(8) ? recentToken(account) : null);
+    }
+
+    private FeedFilter filter(List<History.Fact> log) {
+        Instant since = dice.oneIn(2) ? timeOfAnEvent(log) : null;
+        Instant until = dice.oneIn(2) ? timeOfAnEvent(log) : null;
+        String prefix = dice.pick(List.of("", "", "item-", "item-1", "cart", "x"));
+        return since != null && until != null && until.isBefore(since)
+                ? new FeedFilter(prefix, until, since)
+                : new FeedFilter(prefix, since, until);
+    }
+
+    /** Or a moment later, so that events lie on both edges of a range. */
+    private @Nullable Instant timeOfAnEvent(List<History.Fact> log) {
+        List<StoredEvent> stored = log.isEmpty() ? List.of() : dice.pick(log).entry.events();
+        return stored.isEmpty() ? null : dice.pick(stored).occurredAt().plusNanos(dice.nextInt(2));
     }
 
     /** Of the shard on which a stream has just begun. */

@@ -48,6 +48,7 @@ public final class WatchedStore implements Store {
     private final Store store;
     private final Map<Integer, SavedReplica> recovered;
     private final Map<Integer, Shadow> shadows = new TreeMap<>();
+    private long entriesViewed;
     private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
     private List<Runnable> unflushed = new ArrayList<>();
     private boolean readsFail;
@@ -367,7 +368,13 @@ public final class WatchedStore implements Store {
 
     @Override
     public @Nullable EntryView view(int shard, long index) {
+        entriesViewed++;
         return store.view(shard, index);
+    }
+
+    /** How many entries have been read for clients. */
+    public long entriesViewed() {
+        return entriesViewed;
     }
 
     @Override

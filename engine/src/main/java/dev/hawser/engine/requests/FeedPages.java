@@ -1,0 +1,192 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.engine.history.History;
+import dev.hawser.engine.loop.LoopView;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.pools.Footprint;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one page of a feed from a shard's committed entries. It waits for the disk if its store does. */
+final class FeedPages {
+    /** How many entries one page looks at. Those that it skips do not count. */
+    private static final int MOST_ENTRIES = 50_000;
+    /** After so many of the neighbours' entries in a row, the index may know a quicker way. */
+    private static final int NEIGHBOURS = 256;
+
+    private final LoopView loop;
+    private final Store store;
+    private final History history;
+    private final HostedShard shard;
+    private final Request.Feed feed;
+    private final @Nullable Id128 tenant;
+    private final List<StoredEvent> events = new ArrayList<>();
+    private final List<Anchor> anchors = new ArrayList<>();
+    private final List<Integer> breaks = new ArrayList<>();
+    private long bytesRead;
+    private long memory;
+
+    /** @param tenant null for a feed of all tenants */
+    FeedPages(LoopView loop, Store store, History history, HostedShard shard, Request.Feed feed,
+            @Nullable Id128 tenant) {
+        this.loop = loop;
+        this.store = store;
+        this.history = history;
+        this.shard = shard;
+        this.feed = feed;
+        this.tenant = tenant;
+    }
+
+    /** Whether this replica has committed that very entry. */
+    boolean holds(Anchor seen) {
+        return seen.index() <= shard.committed() && seen.matches(anchor(seen.index()));
+    }
+
+    boolean holds(Token token) {
+        long index = token.position().index();
+        return index == 0 || (index <= shard.committed() && slot(index).position().equals(token.position()));
+    }
+
+    /**
+     * The events after an index. With a limit of 0 it stops before the first entry that may have one, and says that there is
+     * more. Null if {@code mayKeep} refuses its size.
+     */
+    Reply.@Nullable FeedPage page(long asked, int historyName, LongPredicate mayKeep) {
+        long committed = shard.committed();
+        long after = asked == Cursor.END ? committed : asked;
+        if (after <= committed) {
+            addAnchor(anchors, after);
+        }
+        long through = after < committed ? scan(after, committed, mayKeep) : after;
+        if (through < 0) {
+            return null;
+        } else if (through > after) {
+            addAnchor(anchors, through);
+        }
+        return new Reply.FeedPage(events, through, through < committed, anchors, historyName, breaks);
+    }
+
+    /** Returns the last index that it has passed, or -1 if memory ran out. */
+    private long scan(long after, long committed, LongPredicate mayKeep) {
+        FeedSearch search = new FeedSearch(store, history, feed, tenant, after + 1);
+        long through = after;
+        int untilSearch = 0;
+        for (int looks = 0; through < committed && looks < MOST_ENTRIES; looks++) {
+            if (looks > 0 && history.isSlow()) {
+                break;
+            }
+            if (untilSearch-- == 0) {
+                through = Math.min(committed, search.next(through + 1) - 1);
+                untilSearch = NEIGHBOURS;
+                if (through == committed) {
+                    break;
+                }
+            }
+            Store.Slot slot = slot(through + 1);
+            if (tenant == null ? slot.owner() != 0 : slot.owner() == tenant.high()) {
+                if (events.size() >= feed.limit() || bytesRead >= Limits.PAGE_BYTES) {
+                    break;
+                }
+                untilSearch = take(slot) && !search.isExact() ? NEIGHBOURS : 0;
+                if (!mayKeep.test(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
+                    return -1;
+                }
+            }
+            through++;
+        }
+        return through;
+    }
+
+    /** Adds the entry's events of this feed, and says whether it had any. */
+    private boolean take(Store.Slot slot) {
+        long index = slot.position().index();
+        EntryView entry = Pages.indexed(shard.id, history.view(shard.id, index));
+        bytesRead += entry.weight();
+        int before = events.size();
+        for (int section = 0; section < entry.sections(); section++) {
+            int first = events.size();
+            if (isPartOf(entry, entry.stream(section))) {
+                for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
+                    add(entry.stored(section, version));
+                }
+            }
+            if (!entry.atomic() && first > before && events.size() > first) {
+                breaks.add(first);
+            }
+        }
+        if (events.size() == before) {
+            return false;
+        }
+        // A reader can stop after one of its entries, and another page can end just before one.
+        addAnchor(anchors, index - 1);
+        anchors.add(slot.position().anchor());
+        return true;
+    }
+
+    private void add(StoredEvent event) {
+        if (feed.filter().admits(event)) {
+            events.add(event);
+            memory += Footprint.of(event);
+        }
+    }
+
+    /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
+    private boolean isPartOf(EntryView entry, String stream) {
+        return (tenant == null || entry.tenantId().equals(tenant)) && stream.startsWith(feed.filter().prefix())
+                && (feed.stream() == null || feed.stream().equals(stream))
+                && loop.directory.belongs(shard.id, entry.tenantId(), entry.tenant(), stream);
+    }
+
+    /**
+     * Ends a last page before the control entries that end the log. No shard is archived for those alone, so a restore
+     * that loses no event would still lose a cursor past them.
+     */
+    Reply.FeedPage endAtEvents(Reply.FeedPage page) {
+        long floor = Math.max(feed.after() == Cursor.END ? 0 : feed.after(), store.trims().trimmed(shard.id));
+        long through = page.through();
+        while (!page.more() && through > floor && slot(through).owner() == 0) {
+            through--;
+        }
+        if (through == page.through()) {
+            return page;
+        }
+        long end = through;
+        List<Anchor> kept = new ArrayList<>(page.anchors());
+        kept.removeIf(anchor -> anchor.index() > end);
+        addAnchor(kept, end);
+        return new Reply.FeedPage(page.events(), end, false, kept, page.history(), page.breaks());
+    }
+
+    /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */
+    private Anchor anchor(long index) {
+        // A quiet shard's readers wait at its last trimmed entry, and must not need the archive for that.
+        StoredBase base = store.trims().base(shard.id);
+        if (base != null && base.trimmed().index() == index) {
+            return base.trimmed().anchor();
+        }
+        return index == 0 ? Anchor.START : slot(index).position().anchor();
+    }
+
+    private void addAnchor(List<Anchor> to, long index) {
+        if (to.isEmpty() || to.getLast().index() < index) {
+            to.add(anchor(index));
+        }
+    }
+
+    private Store.Slot slot(long index) {
+        return Pages.indexed(shard.id, history.slot(shard.id, index));
+    }
+}
