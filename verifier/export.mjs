@@ -1,7 +1,7 @@
 // The "Exports" section of docs/reference/formats.md. A file is read part by part, so its size does not matter.
 import { H, Reader, number, require } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
-import { bodyDigest, eventDigest, exportHead, page as readPage } from './structures.mjs';
+import { bodyDigest, eventDigest, exportHead, page as readPage, sectionsDigest } from './structures.mjs';
 
 export const EXPORT_START = 'hawser-export-';
 const MAX_PART_BYTES = 1 << 24;
@@ -11,9 +11,9 @@ const MAX_PART_BYTES = 1 << 24;
  * or fewer at the file's end. `challenge` and `asOf` are undefined for format 1, which is not known to be complete.
  */
 export function verifyExport(firstLine, read, root) {
-  const format = /^hawser-export-([12])\n$/.exec(firstLine.toString('latin1'))?.[1];
-  require(format, 'it is not an export of format 1 or 2');
-  const head = Reader.whole(part(read, 'its head'), (r) => exportHead(r, format === '2'));
+  const format = /^hawser-export-([124])\n$/.exec(firstLine.toString('latin1'))?.[1];
+  require(format, 'it is not an export of format 1, 2 or 4');
+  const head = Reader.whole(part(read, 'its head'), (r) => exportHead(r, format !== '1'));
   const grounds = new Grounds(head.grounds, root);
   head.checkpoints.forEach((checkpoint) => grounds.requireCheckpoint(checkpoint));
 
@@ -58,18 +58,18 @@ function verifyShard(read, grounds, claim, ends) {
   requireAsSigned(last);
   while (last.index < claim.position.index) {
     for (const item of Reader.whole(part(read, at(last.index + 1n)), readPage)) {
-      const { term, index, batch } = item;
+      const { term, index, batches } = item;
       require(item.shard === claim.shard && index === last.index + 1n && index <= claim.position.index,
         `${at(last.index + 1n)}: missing or out of order`);
       require(item.previous.equals(last.hash), `${at(last.index || 1n)}: altered`);
       const ownerTag = H('hw1.owner', tenantId, number(index));
-      if (batch) {
-        require(batch.tenantId.equals(tenantId) && batch.tenant === tenant, `${at(index)}: it is not this tenant's`);
-        events += batch.events.length;
+      if (batches) {
+        require(batches[0].tenantId.equals(tenantId) && batches[0].tenant === tenant, `${at(index)}: it is not this tenant's`);
+        for (const batch of batches) events += batch.events.length;
       } else {
         require(!item.ownerTag.equals(ownerTag), `${at(index)}: it is this tenant's, and its events are withheld`);
       }
-      const header = batch ? { ...item, ownerTag, bodyDigest: digestOf(batch) } : item;
+      const header = batches ? { ...item, ownerTag, bodyDigest: entryDigest(item) } : item;
       last = { term, index, hash: grounds.entryHash(header) };
       requireAsSigned(last);
     }
@@ -78,3 +78,5 @@ function verifyShard(read, grounds, claim, ends) {
 }
 
 const digestOf = (batch) => bodyDigest(batch, batch.events.map(({ encoded }) => eventDigest(batch, encoded)));
+const entryDigest = ({ atomic, batches }) =>
+  (batches.length === 1 ? digestOf(batches[0]) : sectionsDigest(atomic, batches.map(digestOf)));

@@ -1,9 +1,11 @@
-// The structures of docs/reference/formats.md that proofs hold. Each function but the last two reads one from a Reader.
+// The structures of docs/reference/formats.md that proofs hold. Each function but the last three reads one from a Reader.
 import * as write from './encoding.mjs';
 import { H, require } from './encoding.mjs';
 
 const MAX_MEMBERS = 9n;
 const MAX_EVENTS = 1000n;
+const MAX_SECTIONS = 100n;
+const SECONDS_IN_10000_YEARS = 315569520000n;
 
 const number = (r) => r.number();
 const hash = (r) => r.take(32);
@@ -55,19 +57,26 @@ const handover = (r) => ({
 });
 const seats = (r) => ({ shard: r.number(), generation: r.number(), voters: r.list(number) });
 
-const attestation = (r) => ({
-  tenant: r.string(), tenantId: id(r), first: r.number(), width: r.number(), shardCount: r.number(),
-  seats: r.list(seats),
-});
+function range(r) {
+  const [first, width] = [r.number(), r.number()];
+  if (width > 0n) return { first, width, shardCount: r.number() };
+  const keyDelimiter = r.string();
+  require(/^[!-~]$/.test(keyDelimiter), 'the key delimiter is not one visible ASCII character');
+  return { first, keyDelimiter, width: r.number(), shardCount: r.number() };
+}
+
+const attestation = (r) => ({ tenant: r.string(), tenantId: id(r), ...range(r), seats: r.list(seats) });
 
 const grounds = (r) => ({
   genesis: r.bytes(), successions: r.list(enrolment), handovers: r.list(handover),
   attestation: r.withEncoding(attestation), seals: r.list(seal, MAX_MEMBERS),
 });
 
-export const proof = (r) => ({
+const siblings = (r) => ({ atomic: r.bool(), before: r.list(hash, MAX_SECTIONS), after: r.list(hash, MAX_SECTIONS) });
+
+export const proof = (r, format) => ({
   grounds: grounds(r), checkpoint: checkpoint(r), previous: hash(r), salt: id(r),
-  before: r.list(hash), after: r.list(hash),
+  before: r.list(hash), after: r.list(hash), siblings: format === 4 && r.bool() && siblings(r),
 });
 
 const end = (r) => ({ position: r.withEncoding(position), timeMillis: r.number(), seal: seal(r) });
@@ -78,20 +87,41 @@ export const exportHead = (r, hasEnds) => ({
 });
 
 const event1 = (r) => ({ id: r.string(), type: r.string(), json: r.bool(), data: r.bytes() });
-const event = (r) => ({ salt: id(r), ...event1(r), metadata: r.bytes() });
+
+function event(r) {
+  const fields = { salt: id(r), id: r.string(), type: r.string(), flags: r.u8(), data: r.bytes(), metadata: r.bytes() };
+  require(fields.flags <= 3, 'an event has unknown flags');
+  require(fields.flags < 2 || (r.number() < SECONDS_IN_10000_YEARS && r.number() < 1e9), "an event's time is out of range");
+  return fields;
+}
+
+/** A batch from its stream on. `names` has what comes before. */
+function batch(r, names) {
+  const old = names.format === 1;
+  const rest = { stream: r.string(), ...(old && { salt: id(r) }), events: r.list(() => r.withEncoding(old ? event1 : event), MAX_EVENTS) };
+  require(names.firstVersion >= 1n && rest.events.length >= 1, 'a batch has no events, or no first version');
+  return { ...names, ...rest };
+}
+
+const timeAndTenant = (r) => ({ timeMillis: r.number(), tenantId: id(r), tenant: r.string() });
+
+function sections(r) {
+  const shared = { format: 2, ...timeAndTenant(r) };
+  const atomic = r.bool();
+  const batches = r.list(() => batch(r, { ...shared, firstVersion: r.i64() }), MAX_SECTIONS);
+  require(batches.length >= 2 && batches.flatMap(({ events }) => events).length <= MAX_EVENTS,
+    'an entry has too few sections, or too many events');
+  return { atomic, batches };
+}
 
 /** An export holds no control entry in full. */
 function entry(r) {
   const start = { shard: r.shard(), term: r.number(), index: r.number(), previous: hash(r) };
-  const format = { 0: 1, 2: 2 }[r.u8()];
+  const kind = r.u8();
+  if (kind === 6) return { ...start, ...sections(r) };
+  const format = { 0: 1, 2: 2 }[kind];
   require(format, 'an entry that is given in full holds no batch');
-  const batch = {
-    firstVersion: r.number(), timeMillis: r.number(), tenantId: id(r), tenant: r.string(), stream: r.string(),
-    format, ...(format === 1 && { salt: id(r) }),
-    events: r.list((each) => each.withEncoding(format === 1 ? event1 : event), MAX_EVENTS),
-  };
-  require(batch.firstVersion >= 1n && batch.events.length >= 1, 'a batch has no events, or no first version');
-  return { ...start, batch };
+  return { ...start, batches: [batch(r, { format, firstVersion: r.number(), ...timeAndTenant(r) })] };
 }
 
 export function page(r) {
@@ -110,3 +140,5 @@ export function bodyDigest({ format, firstVersion, timeMillis, tenantId, tenant,
     ? H('hw1.body', ...names, salt, write.list(eventDigests))
     : H('hw2.body', ...names, write.list(eventDigests));
 }
+
+export const sectionsDigest = (atomic, digests) => H('hw4.sections', write.bool(atomic), write.list(digests));

@@ -705,6 +705,7 @@ components:
           maxLength: 256
           description: Random for each signup. A repeat of the request that made the tenant then gets another key to it.
         shards: {type: integer, minimum: 1, maximum: 256, description: 1 if left out.}
+        key_delimiter: {type: string, pattern: '^[!-~]$', description: Streams whose names agree up to the first of this character share a shard.}
         quota: {type: integer, format: int64, minimum: 0, description: Bytes a second. There is no limit if it is 0 or left out.}
     CreatedTenant:
       type: object

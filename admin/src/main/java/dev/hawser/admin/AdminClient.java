@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,8 @@ public final class AdminClient {
     public static final String LOST_DISKS = "lost-disks";
     public static final String ANNOUNCE = "announce";
     public static final String TENANT_STATES = "tenant-states";
+    /** The tenants that have one. {@link #TENANT_STATES} leaves it out, so that the release before can read that list. */
+    public static final String KEY_DELIMITERS = "key-delimiters";
     /** Only the release before asks this. */
     public static final String REMOVALS = "removals";
     public static final String OLD_REMOVAL = "old-removal";
@@ -316,8 +319,17 @@ public final class AdminClient {
 
     /** By name. */
     public List<TenantInfo> tenants(int node) {
-        return list(node, TENANT_STATES, TenantInfo::read).stream()
-                .sorted(Comparator.comparing(TenantInfo::name)).toList();
+        Map<String, TenantInfo> byName = new TreeMap<>();
+        list(node, TENANT_STATES, TenantInfo::read).forEach(tenant -> byName.put(tenant.name(), tenant));
+        try {
+            list(node, KEY_DELIMITERS, TenantInfo::read).forEach(tenant -> byName.put(tenant.name(), tenant));
+        } catch (HawserException refused) {
+            // A node of the release before has no such operation, and its cluster no such tenant.
+            if (refused.code() != ErrorCode.BAD_REQUEST) {
+                throw refused;
+            }
+        }
+        return List.copyOf(byName.values());
     }
 
     /** By name, and without the halves of their hashes that are not their names. */

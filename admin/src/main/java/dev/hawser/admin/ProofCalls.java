@@ -3,6 +3,7 @@ package dev.hawser.admin;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.End;
+import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.TrustEvidence;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
@@ -67,7 +68,8 @@ public record ProofCalls(HawserClient client, String tenant) {
 
     /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint covers. */
     public CompletableFuture<byte[]> page(int node, CheckpointBody covering, long first, long last) {
-        return client.callAsync(node, PAGE, covering.write(request()).number(first).number(last).toBytes());
+        return client.callAsync(node, PAGE,
+                covering.write(request()).number(first).number(last).number(ExportFile.NEWEST).toBytes());
     }
 
     private WireWriter request() {

@@ -17,6 +17,7 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,8 +36,16 @@ import org.jspecify.annotations.Nullable;
  * {@link HawserClient} does.
  */
 public final class Provisioning {
-    /** A tenant to create, with how many shards it has and its quota in bytes a second, or 0 for none. */
-    public record TenantSpec(String name, int width, long bytesPerSecond) {}
+    /**
+     * A tenant to create, with how many shards it has and its quota in bytes a second, or 0 for none.
+     *
+     * @param keyDelimiter as {@link ShardRange#keyDelimiter()}
+     */
+    public record TenantSpec(String name, int width, long bytesPerSecond, String keyDelimiter) {
+        public TenantSpec(String name, int width, long bytesPerSecond) {
+            this(name, width, bytesPerSecond, "");
+        }
+    }
 
     /** A tenant that now exists, with a key that reads and writes it. */
     public record NewTenant(String tenant, ShardRange shards, String key) {}
@@ -120,7 +129,8 @@ public final class Provisioning {
         // The secret keeps whoever chooses names and ids from finding two that have the same number.
         byte[] secret = keyOf(client).key().seed();
         long number = Id128.of(Sha256.of(Domain.SIGNUP.begin().bytes(secret).string(requestId).string(tenant.name())
-                .number(tenant.width()).number(tenant.bytesPerSecond()))).high();
+                .number(tenant.width()).number(tenant.bytesPerSecond()),
+                tenant.keyDelimiter().getBytes(StandardCharsets.UTF_8))).high();
         BearerKey key = new BearerKey(Passes.newKey(RANDOM));
         List<Change> changes = creation(tenant, key);
         Outcome outcome = accepted(order(client, evidence, number, changes));
@@ -149,6 +159,7 @@ public final class Provisioning {
 
     private static void check(TenantSpec tenant) {
         requireSound(nameProblem(tenant.name()));
+        requireSound(tenant.keyDelimiter().isEmpty() ? null : ShardRange.delimiterProblem(tenant.keyDelimiter()));
         requireSound(quotaProblem(tenant.bytesPerSecond()));
         requireSound(tenant.width() >= 1 && tenant.width() <= Limits.TENANT_SHARDS
                 ? null
@@ -187,14 +198,15 @@ public final class Provisioning {
 
     private static List<Change> creation(TenantSpec tenant, BearerKey key) {
         return List.of(
-                new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(), tenant.bytesPerSecond()),
+                new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(), tenant.bytesPerSecond(),
+                        tenant.keyDelimiter()),
                 new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
     }
 
     private ShardRange shards(int first, TenantSpec tenant) {
         // A majority of the members that it names has just answered.
         int shardCount = Objects.requireNonNull(client.provenMap()).shardCount();
-        return new ShardRange(first % shardCount, tenant.width(), shardCount);
+        return new ShardRange(first % shardCount, tenant.width(), shardCount, tenant.keyDelimiter());
     }
 
     /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */

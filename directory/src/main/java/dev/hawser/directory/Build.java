@@ -47,6 +47,9 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
             }
             return issued.access().isRole() ? SECOND_LEVEL : FIRST_LEVEL;
         }
+        if (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty()) {
+            return FOURTH_LEVEL;
+        }
         return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);
     }
 }

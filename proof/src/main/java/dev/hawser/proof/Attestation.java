@@ -52,6 +52,10 @@ public record Attestation(String tenant, Id128 id, ShardRange shards, List<Seats
         return next < seats.size() && seats.get(next).voters.isEmpty() ? seats.get(next).generation : 0;
     }
 
+    boolean isFormat4() {
+        return !shards.keyDelimiter().isEmpty();
+    }
+
     public Hash digest(Hash cluster) {
         return Sha256.of(write(cluster.write(Domain.ATTESTATION.begin())));
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An export on disk: a first line, then the head and the pages, each behind its length. */
 public final class ExportFile {
+    /** An export has this format only if it holds something that format 2 cannot. Their layout is the same. */
+    public static final int NEWEST = 4;
+
     private static final String KIND = "hawser-export-";
-    private static final int FORMAT = 2;
     private static final int FIRST_LINE_BYTES = KIND.length() + 2;
     private static final int MAX_PART_BYTES = 16 << 20;
 
@@ -29,8 +32,8 @@ public final class ExportFile {
         String line = firstLine(in);
         ProofException.require(line.matches(KIND + "[0-9][0-9\n]"), "it is not an export");
         String format = line.substring(KIND.length()).strip();
-        ProofException.require(format.matches("[1-" + FORMAT + "]"),
-                "the export " + Formats.unreadable(format, FORMAT));
+        ProofException.require(format.matches("[124]"),
+                "the export " + Formats.unreadable(format, NEWEST));
         byte[] head = readPart(how -> new ProofException("its head is damaged: " + how));
         if (head == null) {
             throw new ProofException("the file ends inside its head");
@@ -54,6 +57,13 @@ public final class ExportFile {
     public static void writeHead(OutputStream out, ExportHead head) throws IOException {
         out.write((KIND + head.format() + "\n").getBytes(StandardCharsets.US_ASCII));
         writePage(out, head.encode());
+    }
+
+    /** Call it before a page is written. If the page needs it, this raises the format in the first line. */
+    public static void declareFormat(FileChannel file, ExportPage page) throws IOException {
+        if (page.items.stream().anyMatch(item -> item.own() != null && item.own().body().hasFormat4Events())) {
+            file.write(StandardCharsets.US_ASCII.encode(String.valueOf(NEWEST)), KIND.length());
+        }
     }
 
     public static void writePage(OutputStream out, byte[] page) throws IOException {

@@ -82,7 +82,7 @@ public record ExportHead(TrustEvidence evidence, List<Checkpoint> checkpoints, @
     }
 
     int format() {
-        return completeness == null ? 1 : 2;
+        return completeness == null ? 1 : tenant().isFormat4() ? ExportFile.NEWEST : 2;
     }
 
     byte[] encode() {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
 import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.wire.EventEncoding;
 import dev.hawser.wire.Formats;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -17,9 +18,10 @@ import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * A receipt as people keep it. The fields that they can read are the very ones that are hashed, and no other field is
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class ReceiptJson {
     private static final String KIND = "hawser-receipt-";
+    private static final int NEWEST = 4;
     private static final ObjectMapper JSON = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
@@ -34,7 +37,7 @@ public final class ReceiptJson {
 
     public static byte[] encode(Receipt receipt) {
         Event event = receipt.event();
-        ObjectNode json = JSON.createObjectNode().put("format", KIND + receipt.format().number())
+        ObjectNode json = JSON.createObjectNode().put("format", KIND + number(receipt))
                 .put("tenant", receipt.tenant())
                 .put("stream", receipt.stream()).put("version", receipt.version()).put("time_ms", receipt.timeMillis())
                 .put("id", event.id()).put("type", event.type()).put("json", event.json());
@@ -42,8 +45,11 @@ public final class ReceiptJson {
         if (event.hasMetadata()) {
             putBytes(json, "metadata", event.metadata());
         }
+        if (event.occurredAt() != null) {
+            json.put("occurred_at", event.occurredAt().toString());
+        }
         WireWriter proof = new WireWriter();
-        receipt.proof().write(proof);
+        receipt.proof().write(proof, receipt.isFormat4());
         return json.put("proof", Base64.getEncoder().encodeToString(proof.toBytes())).toString()
                 .getBytes(StandardCharsets.UTF_8);
     }
@@ -60,7 +66,9 @@ public final class ReceiptJson {
     /** Throws {@link ProofException} unless the bytes have the form of a receipt. It does not verify them. */
     public static Receipt decode(byte[] bytes) {
         ObjectNode json = parse(bytes);
-        BatchFormat format = takeFormat(json);
+        int number = takeFormat(json);
+        BatchFormat format = number == 1 ? BatchFormat.V1 : BatchFormat.V2;
+        Instant occurredAt = number == NEWEST && json.has("occurred_at") ? time(text(json, "occurred_at")) : null;
         JsonNode isJson = take(json, "json", JsonNode::isBoolean, "true or false");
         byte[] data = bytes(json, "data");
         byte[] metadata = {};
@@ -71,8 +79,8 @@ public final class ReceiptJson {
         try {
             Receipt receipt = new Receipt(format, text(json, "tenant"), text(json, "stream"), number(json, "version"),
                     number(json, "time_ms"),
-                    new Event(text(json, "id"), text(json, "type"), data, isJson.asBoolean(), metadata),
-                    WireReader.whole(base64(json, "proof"), Receipt.Proof::read));
+                    new Event(text(json, "id"), text(json, "type"), data, isJson.asBoolean(), metadata, occurredAt),
+                    WireReader.whole(base64(json, "proof"), in -> Receipt.Proof.read(in, number == NEWEST)));
             if (!json.isEmpty()) {
                 throw new ProofException("the field \"" + json.fieldNames().next() + "\" is no part of a receipt");
             }
@@ -82,14 +90,31 @@ public final class ReceiptJson {
         }
     }
 
-    /** A receipt has the format of its event's entry. */
-    private static BatchFormat takeFormat(ObjectNode json) {
+    /** A receipt has the earliest format that can hold it, so that as many verifiers as possible take it. */
+    private static int number(Receipt receipt) {
+        return receipt.isFormat4() ? NEWEST : receipt.format().number();
+    }
+
+    private static int takeFormat(ObjectNode json) {
         String name = json.path("format").asText();
         ProofException.require(name.matches(KIND + "[0-9]{1,9}"), "it is not a receipt or an export");
         json.remove("format");
-        return Stream.of(BatchFormat.values()).filter(format -> name.equals(KIND + format.number())).findFirst()
-                .orElseThrow(() -> new ProofException(
-                        "the receipt " + Formats.unreadable(name.substring(KIND.length()), BatchFormat.V2.number())));
+        String number = name.substring(KIND.length());
+        ProofException.require(number.matches("[124]"), "the receipt " + Formats.unreadable(number, NEWEST));
+        return Integer.parseInt(number);
+    }
+
+    /** A time has one spelling, as every value of a proof has. */
+    private static Instant time(String text) {
+        try {
+            Instant time = Instant.parse(text);
+            if (time.toString().equals(text) && EventEncoding.holds(time)) {
+                return time;
+            }
+        } catch (DateTimeParseException e) {
+            // Refused below.
+        }
+        throw new ProofException("the field \"occurred_at\" must be a time in UTC, as Hawser wrote it");
     }
 
     private static byte[] bytes(ObjectNode json, String name) {

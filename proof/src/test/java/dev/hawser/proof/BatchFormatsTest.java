@@ -41,7 +41,7 @@ class BatchFormatsTest {
 
     private Receipt receipt(long version) {
         Entry entry = version < 3 ? old : recent;
-        return Receipt.of(entry, version, world.checkpoint(entry), world.evidence());
+        return Receipt.of(entry, 0, version, world.checkpoint(entry), world.evidence());
     }
 
     private String text(long version) {

@@ -42,7 +42,7 @@ class MutationTest {
         world.appendInFormat1("account", 1, Event.json("old", "", "0"));
         Entry entry = world.append("account", 2, Event.json("a", "Invoiced", "\"Łódź\"").withMetadata("{\"by\": 7}"),
                 Event.json("c", "", "1"));
-        receipt = ReceiptJson.encode(Receipt.of(entry, 2, world.checkpoint(entry), world.evidence()));
+        receipt = ReceiptJson.encode(Receipt.of(entry, 0, 2, world.checkpoint(entry), world.evidence()));
     }
 
     /** Flips a bit, drops or adds a byte, or cuts the rest off, somewhere in a range. */

@@ -37,7 +37,7 @@ class ReceiptTest {
     private final List<Integer> members = world.genesis.voters(entry.shard());
 
     private Receipt receipt() {
-        return Receipt.of(entry, 6, world.checkpoint(entry), world.evidence());
+        return Receipt.of(entry, 0, 6, world.checkpoint(entry), world.evidence());
     }
 
     private String refusal(byte[] json) {
@@ -53,7 +53,8 @@ class ReceiptTest {
     void provesEachEventOfAnAppend() {
         for (int version = 5; version <= 7; version++) {
             Receipt receipt = ReceiptJson
-                    .decode(ReceiptJson.encode(Receipt.of(entry, version, world.checkpoint(entry), world.evidence())));
+                    .decode(ReceiptJson
+                            .encode(Receipt.of(entry, 0, version, world.checkpoint(entry), world.evidence())));
             receipt.verify(world.root);
             receipt.verify(new TrustRoot.FirstAuthority(world.genesis.authority().key()));
             assertEquals(((EventBatch) entry.body()).unsequenced().events().get(version - 5), receipt.event());
@@ -119,7 +120,7 @@ class ReceiptTest {
 
         TrustEvidence evidence = world.evidence(List.of(new Attestation.Seats(entry.shard(), 3, List.of(20, 21, 22))),
                 List.of(9, 11, 13));
-        Receipt receipt = Receipt.of(entry, 6, world.checkpoint(entry, 3, List.of(20, 22)), evidence);
+        Receipt receipt = Receipt.of(entry, 0, 6, world.checkpoint(entry, 3, List.of(20, 22)), evidence);
         ReceiptJson.decode(ReceiptJson.encode(receipt)).verify(world.root);
 
         WireWriter proof = new WireWriter();
@@ -140,7 +141,7 @@ class ReceiptTest {
     void refusesAnInventedGenesisUnderTheRealAuthority() {
         Genesis invented = Genesis.create(world.genesis.nodes(), 2, world.genesis.authority(), new Id128(1, 1));
         TrustEvidence real = world.evidence();
-        Receipt receipt = Receipt.of(entry, 6, world.checkpoint(entry),
+        Receipt receipt = Receipt.of(entry, 0, 6, world.checkpoint(entry),
                 new TrustEvidence(invented, List.of(), List.of(), real.attestation(), real.seals()));
         assertThrows(ProofException.class,
                 () -> receipt.verify(new TrustRoot.FirstAuthority(world.genesis.authority().key())));
@@ -150,10 +151,11 @@ class ReceiptTest {
     void refusesACheckpointWithoutAMajorityOfTheMembers() {
         int stranger = IntStream.rangeClosed(1, 8).filter(id -> !members.contains(id)).findFirst().orElseThrow();
         for (int third : List.of(members.get(0), stranger)) {
-            assertRefused("signed by only 2", Receipt.of(entry, 6,
+            assertRefused("signed by only 2", Receipt.of(entry, 0, 6,
                     world.checkpoint(entry, 0, List.of(members.get(0), members.get(1), third)), world.evidence()));
         }
-        assertRefused("nobody attested", Receipt.of(entry, 6, world.checkpoint(entry, 1, members), world.evidence()));
+        assertRefused("nobody attested",
+                Receipt.of(entry, 0, 6, world.checkpoint(entry, 1, members), world.evidence()));
     }
 
     @Test
@@ -161,7 +163,7 @@ class ReceiptTest {
         TrustEvidence evidence = world.evidence(List.of(new Attestation.Seats(entry.shard(), 1, List.of(3))),
                 world.directoryMembers.subList(0, 2));
         assertRefused("statement about the tenant is signed by only 2",
-                Receipt.of(entry, 6, world.checkpoint(entry, 1, List.of(3)), evidence));
+                Receipt.of(entry, 0, 6, world.checkpoint(entry, 1, List.of(3)), evidence));
     }
 
     @Test
@@ -182,6 +184,6 @@ class ReceiptTest {
     void refusesAnEventThatTheWrongShardCommitted() {
         Entry misplaced = world.add(1 - entry.shard(), entry.body());
         assertRefused("another tenant or stream",
-                Receipt.of(misplaced, 6, world.checkpoint(misplaced), world.evidence()));
+                Receipt.of(misplaced, 0, 6, world.checkpoint(misplaced), world.evidence()));
     }
 }

@@ -45,7 +45,7 @@ class RetiredKeysTest {
 
     /** A receipt that says the shard is on {@code seats}, all of which sign it, as does all of the directory. */
     private byte[] receipt(List<Integer> seats) {
-        return ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry, 0, seats),
+        return ReceiptJson.encode(Receipt.of(entry, 0, 1, world.checkpoint(entry, 0, seats),
                 world.evidence(List.of(new Attestation.Seats(entry.shard(), 0, seats)), world.directoryMembers)));
     }
 
@@ -196,7 +196,7 @@ class RetiredKeysTest {
         Retirements grown = new Retirements(known.version(), 0, Map.of(), known.authorityKeys(),
                 known.directoryMembers(), 0, 0, 3);
         IntFunction<byte[]> orderedAt = version -> ReceiptJson
-                .encode(Receipt.of(entry, 1, world.checkpoint(entry, 2, alone),
+                .encode(Receipt.of(entry, 0, 1, world.checkpoint(entry, 2, alone),
                         world.evidence(
                                 List.of(new Attestation.Seats(entry.shard(), 2, alone),
                                         new Attestation.Seats(entry.shard(), version, List.of())),

@@ -63,6 +63,8 @@ final class World {
     final Map<Integer, List<Entry>> logs = new HashMap<>();
     List<Integer> directoryMembers;
     int directoryGeneration;
+    /** As the directory attests it. */
+    ShardRange range = BOTH;
     /** The epoch of the keys that nodes sign with. */
     int keyEpoch = 1;
 
@@ -173,7 +175,7 @@ final class World {
     }
 
     TrustEvidence evidence(List<Attestation.Seats> seats, List<Integer> signers) {
-        Attestation attestation = new Attestation("acme", acme, BOTH, seats);
+        Attestation attestation = new Attestation("acme", acme, range, seats);
         return new TrustEvidence(genesis, successions, membershipProofs, attestation,
                 seals(signers, attestation.digest(cluster)));
     }

@@ -5,6 +5,7 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.Provisioning;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.Limits;
+import dev.hawser.api.ShardRange;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.text.NotText;
 import dev.hawser.wire.WireReader;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -32,6 +34,9 @@ public final class TenantCreate extends AdminCommand {
 
     @Option(names = "--shards", paramLabel = "K", defaultValue = "1", description = "How many shards it spreads over (default: 1). This never changes.")
     private int width;
+
+    @Option(names = "--key-delimiter", paramLabel = "C", description = "Streams whose names agree up to the first C share a shard, so one atomic append can write them. This never changes.")
+    private @Nullable String delimiter;
 
     @Option(names = "--quota", paramLabel = "BYTES", defaultValue = "0", description = "Bytes a second that it may append (default: no limit).")
     private long quota;
@@ -53,6 +58,8 @@ public final class TenantCreate extends AdminCommand {
         requireUsage(width >= 1 && width <= Limits.TENANT_SHARDS, "--shards is from 1 to " + Limits.TENANT_SHARDS);
         requireUsage(from == null || !Files.isDirectory(from), from + " is a folder; --from takes a file of names");
         TenantQuota.checkQuota(quota);
+        String problem = delimiter == null ? null : ShardRange.delimiterProblem(delimiter);
+        requireUsage(problem == null, String.valueOf(problem));
     }
 
     @Override
@@ -69,7 +76,9 @@ public final class TenantCreate extends AdminCommand {
         }
         AtomicInteger done = new AtomicInteger();
         admin.provisioning().createTenants(
-                names.stream().map(each -> new Provisioning.TenantSpec(each, width, quota)).toList(), batch -> {
+                names.stream().map(each -> new Provisioning.TenantSpec(each, width, quota,
+                        Objects.requireNonNullElse(delimiter, ""))).toList(),
+                batch -> {
                     batch.forEach(tenant -> show(tenant, names.size() == 1));
                     terminal().flush();
                     terminal().progress("created " + done.addAndGet(batch.size()) + " of " + names.size() + " tenants");

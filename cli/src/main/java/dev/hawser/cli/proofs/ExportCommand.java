@@ -108,6 +108,7 @@ public final class ExportCommand extends HawserCommand {
         while (!checker.unfinished().isEmpty()) {
             ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());
             checker.accept(page, _ -> {});
+            ExportFile.declareFormat(file, page);
             ExportFile.writePage(sink, page.bytes());
             if (syncing.isDone()) {
                 syncing.join();

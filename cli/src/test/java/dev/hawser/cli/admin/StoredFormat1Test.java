@@ -127,13 +127,13 @@ class StoredFormat1Test extends StoredClusterTest {
     void aNewerReceiptOrExportIsRefused() throws IOException {
         Path newer = dir.resolve("newer");
         ObjectNode receipt = (ObjectNode) Json.MAPPER.readTree(folder.resolve("founded.receipt").toFile());
-        Files.writeString(newer, receipt.put("format", "hawser-receipt-3").toString());
-        cluster.refused("verify " + newer, "the receipt is in format 3, and this version of Hawser reads format 2");
+        Files.writeString(newer, receipt.put("format", "hawser-receipt-5").toString());
+        cluster.refused("verify " + newer, "the receipt is in format 5, and this version of Hawser reads format 4");
 
         byte[] export = Files.readAllBytes(folder.resolve("globex.export"));
-        export["hawser-export-".length()] = '3';
+        export["hawser-export-".length()] = '5';
         Files.write(newer, export);
-        cluster.refused("verify " + newer, "the export is in format 3, and this version of Hawser reads format 2");
+        cluster.refused("verify " + newer, "the export is in format 5, and this version of Hawser reads format 4");
     }
 
     private void assertWillNotStart(int node, String saying) {

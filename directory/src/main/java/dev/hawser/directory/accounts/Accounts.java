@@ -68,7 +68,9 @@ public final class Accounts {
     }
 
     private ShardRange shared(ShardRange range) {
-        return range.width() == 1 ? singleShards.computeIfAbsent(range.first(), _ -> range) : range;
+        return range.width() == 1 && range.keyDelimiter().isEmpty()
+                ? singleShards.computeIfAbsent(range.first(), _ -> range)
+                : range;
     }
 
     /** Sorted, so that every node names the same missing tenant. The tenants' own strings are shared. */
@@ -111,7 +113,7 @@ public final class Accounts {
             int widest = Math.min(shardCount, Limits.TENANT_SHARDS);
             require(change.width() >= 1 && change.width() <= widest,
                     () -> "a tenant of this cluster has from 1 to " + widest + " shards, not " + change.width());
-            ShardRange range = shared(new ShardRange(cursor, change.width(), shardCount));
+            ShardRange range = shared(new ShardRange(cursor, change.width(), shardCount, change.keyDelimiter()));
             cursor = (cursor + change.width()) % shardCount;
             // Two tenants with one id would share their streams, so a provisioner does not choose it.
             Id128 id = byProvisioner

@@ -1,6 +1,7 @@
 package dev.hawser.directory.records;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.ShardRange;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.IssuedKey;
@@ -24,7 +25,26 @@ import java.util.stream.Collectors;
 /** One step of an {@link SignedCommand}. */
 public sealed interface Change {
     /** The directory chooses which shards: the next {@code width} after those of the tenant before. */
-    record CreateTenant(String name, Id128 id, int width, long bytesPerSecond) implements Change {}
+    record CreateTenant(String name, Id128 id, int width, long bytesPerSecond, String keyDelimiter) implements Change {
+        /** Without a key delimiter. */
+        public CreateTenant(String name, Id128 id, int width, long bytesPerSecond) {
+            this(name, id, width, bytesPerSecond, "");
+        }
+
+        private void writeFields(WireWriter out) {
+            id.write(out.u8(keyDelimiter.isEmpty() ? 0 : 48).string(name)).number(width).number(bytesPerSecond);
+            if (!keyDelimiter.isEmpty()) {
+                out.string(keyDelimiter);
+            }
+        }
+
+        private static CreateTenant readDelimited(WireReader in) {
+            CreateTenant change = new CreateTenant(in.string(), Id128.read(in), in.smallNumber(), in.number(),
+                    in.string());
+            WireReader.require(ShardRange.delimiterProblem(change.keyDelimiter) == null, "bad key delimiter");
+            return change;
+        }
+    }
 
     record SetQuota(String tenant, long bytesPerSecond) implements Change {}
 
@@ -123,8 +143,7 @@ public sealed interface Change {
 
     default void write(WireWriter out) {
         switch (this) {
-            case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
-                    .number(c.bytesPerSecond());
+            case CreateTenant c -> c.writeFields(out);
             case PreferLeaders c -> c.zones().write(out.u8(41));
             case SetQuota c -> out.u8(1).string(c.tenant()).number(c.bytesPerSecond());
             case SetFrozen c -> out.u8(20).string(c.tenant()).bool(c.frozen());
@@ -153,6 +172,7 @@ public sealed interface Change {
     static Change read(WireReader in) {
         return switch (in.u8()) {
             case 0 -> new CreateTenant(in.string(), Id128.read(in), in.smallNumber(), in.number());
+            case 48 -> CreateTenant.readDelimited(in);
             case 1 -> new SetQuota(in.string(), in.number());
             case 41 -> new PreferLeaders(LeaderZones.read(in));
             case 2 -> new IssueCredential(Credential.read(in));

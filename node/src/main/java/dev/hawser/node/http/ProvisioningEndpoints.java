@@ -6,6 +6,7 @@ import dev.hawser.admin.Provisioning;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.CommandRefusedException;
@@ -27,6 +28,7 @@ final class ProvisioningEndpoints {
         String name = "";
         String access = "read_write";
         String label = "";
+        String keyDelimiter = "";
         @Nullable
         String requestId;
         @Nullable
@@ -60,7 +62,8 @@ final class ProvisioningEndpoints {
     }
 
     private static Response createTenant(HttpCall call, Provisioning provisioning) throws InterruptedException {
-        Provisioning.NewTenant made = create(read(call, "name", "shards", "quota", "request_id"), provisioning);
+        Provisioning.NewTenant made = create(read(call, "name", "shards", "key_delimiter", "quota", "request_id"),
+                provisioning);
         return Response.json(201, JsonWriting.object(256, json -> {
             json.writeStringField("tenant", made.tenant());
             json.writeFieldName("shards");
@@ -73,7 +76,7 @@ final class ProvisioningEndpoints {
 
     private static Provisioning.NewTenant create(Fields body, Provisioning provisioning) throws InterruptedException {
         var tenant = new Provisioning.TenantSpec(body.name, Math.clamp(body.shards, 0, Integer.MAX_VALUE),
-                Math.max(0, body.quota));
+                Math.max(0, body.quota), body.keyDelimiter);
         try {
             return body.requestId == null
                     ? provisioning.createTenants(List.of(tenant)).getFirst()
@@ -148,11 +151,20 @@ final class ProvisioningEndpoints {
                     case "request_id" -> read.requestId = body.string(field);
                     case "expires_in" -> read.lifetime = Duration.ofSeconds(body.count(field));
                     case "shards" -> read.shards = body.count(field);
+                    case "key_delimiter" -> read.keyDelimiter = delimiter(body.string(field));
                     default -> read.quota = body.count(field);
                 }
             }
             return read;
         });
+    }
+
+    private static String delimiter(String given) {
+        String problem = ShardRange.delimiterProblem(given);
+        if (problem != null) {
+            throw Problem.badRequest(problem);
+        }
+        return given;
     }
 
     /** Nothing is signed for a caller who is no provisioner. The work blocks, so it has a virtual thread. */

@@ -18,6 +18,7 @@ import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.api.ShardRange;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.DirectoryBase;
@@ -118,7 +119,11 @@ public final class AdminOperations {
         operations.registerForAuthority(AdminClient.LOST_DISKS, (_, call) -> admin.declareLost(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANT_STATES,
-                operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).write(out))), PROVISIONER);
+                operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each, "").write(out))), PROVISIONER);
+        operations.registerForAdmins(AdminClient.KEY_DELIMITERS, operations.onceCurrent(listing(
+                caller -> admin.tenants(caller).stream().filter(each -> !each.shards().keyDelimiter().isEmpty())
+                        .toList(),
+                (each, out) -> info(each, each.shards().keyDelimiter()).write(out))), PROVISIONER);
         operations.registerForAdmins(AdminClient.REMOVALS,
                 operations.onceCurrent(listing(_ -> admin.removals(), Outcome::write)), PROVISIONER);
         operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
@@ -166,8 +171,11 @@ public final class AdminOperations {
                 : result(Exposure.Page.of(entries, directory)::write);
     }
 
-    private static TenantInfo info(Tenant tenant) {
-        return new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond(), tenant.frozen());
+    private static TenantInfo info(Tenant tenant, String keyDelimiter) {
+        ShardRange shards = tenant.shards();
+        return new TenantInfo(tenant.name(),
+                new ShardRange(shards.first(), shards.width(), shards.shardCount(), keyDelimiter),
+                tenant.bytesPerSecond(), tenant.frozen());
     }
 
     private NodeStatus status() throws InterruptedException, ExecutionException {

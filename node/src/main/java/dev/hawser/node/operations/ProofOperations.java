@@ -2,7 +2,6 @@ package dev.hawser.node.operations;
 
 import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -45,6 +44,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves receipts, and the parts that an export is made of. None of it writes anything. */
@@ -103,36 +103,48 @@ public final class ProofOperations {
     private byte[] receipt(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
         Operations.reserveProof();
         String stream = in.string();
-        long version = in.number();
+        long wanted = in.number();
         String id = in.optional(WireReader::string);
         int shard = tenant.shards().shardOf(stream);
         // After a fresh commit, an event that is not here is not anywhere.
         freshCommit(shard);
         Id128 streamKey = UnsequencedAppend.streamKey(tenant.id(), stream);
-        long wanted = version;
         long index = await(engine.histories().read(Payer.tenant(tenant.name()), history -> id == null
                 ? history.findVersion(shard, streamKey, wanted)
                 : history.findEvent(shard, streamKey, UnsequencedAppend.eventKey(streamKey, id),
                         id.getBytes(StandardCharsets.UTF_8))));
         Entry entry = await(engine.histories().read(Payer.tenant(tenant.name()),
                 history -> Optional.ofNullable(history.entry(shard, index)))).orElse(null);
-        if (entry == null || !(entry.body() instanceof EventBatch eventBatch)) {
+        List<EventBatch> sections = entry == null ? List.of() : entry.body().sections();
+        int section = IntStream.range(0, sections.size())
+                .filter(at -> versionIn(sections.get(at), streamKey, wanted, id) > 0)
+                .findFirst().orElse(-1);
+        if (entry == null || section < 0) {
             // A replica that has left since also finds nothing, and this refuses in that case.
             freshCommit(shard);
             throw refusal(ErrorCode.BAD_REQUEST,
-                    "the stream has no " + (id == null ? "version " + version : "event with that id"));
+                    "the stream has no " + (id == null ? "version " + wanted : "event with that id"));
         }
-        if (id != null) {
-            version = eventBatch.firstVersion()
-                    + eventBatch.unsequenced().events().stream().map(Event::id).toList().indexOf(id);
-        }
+        long version = versionIn(sections.get(section), streamKey, wanted, id);
         Operations.reserve(Resource.BYTES,
-                eventBatch.weight() + RECEIPT_BYTES_PER_BYTE * Footprint.of(eventBatch.stored(version, index)));
+                entry.body().weight()
+                        + RECEIPT_BYTES_PER_BYTE * Footprint.of(sections.get(section).stored(version, index)));
         Checkpoint checkpoint = checkpoint(shard, index);
         TrustEvidence evidence = gatherer.gather(caller, tenant, List.of(checkpoint.body()));
-        Receipt receipt = Receipt.of(entry, version, checkpoint, evidence);
+        Receipt receipt = Receipt.of(entry, section, version, checkpoint, evidence);
         EvidenceGatherer.requireHolds(() -> receipt.verify(TrustRoot.ofIssuer(directory.cluster(), evidence)));
         return ReceiptJson.encode(receipt);
+    }
+
+    /** The version of the stream's event with this id or, if that is null, this version; 0 if the section lacks it. */
+    private static long versionIn(EventBatch section, Id128 streamKey, long version, @Nullable String id) {
+        UnsequencedAppend events = section.unsequenced();
+        long place = id == null
+                ? version - section.firstVersion()
+                : events.eventKeys().indexOf(UnsequencedAppend.eventKey(streamKey, id));
+        return events.streamKey().equals(streamKey) && place >= 0 && place < events.eventKeys().size()
+                ? section.firstVersion() + place
+                : 0;
     }
 
     private byte[] checkpoint(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
@@ -180,6 +192,7 @@ public final class ProofOperations {
         int shard = own(tenant, covering.shard());
         long first = in.number();
         long last = in.number();
+        boolean takesFormat4 = in.hasMore() && in.number() >= 4;
         WireReader.require(first >= 1 && first <= last && last <= covering.position().index(), "bad range");
         // A client learns the hashes of committed entries only, so this keeps uncommitted ones from it.
         Payer payer = Payer.tenant(tenant.name());
@@ -191,7 +204,8 @@ public final class ProofOperations {
         Operations.reserveProof();
         return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
             long began = System.nanoTime();
-            return ExportPage.encode(index -> held(history.scan(shard, index), shard), tenant.id(), first, last,
+            return ExportPage.encode(index -> readable(held(history.scan(shard, index), shard), tenant, takesFormat4),
+                    tenant.id(), first, last,
                     () -> System.nanoTime() - began < PAGE_NANOS);
         })));
     }
@@ -210,6 +224,16 @@ public final class ProofOperations {
     private static SealedBatch held(@Nullable SealedBatch batch, int shard) {
         if (batch == null) {
             throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
+        }
+        return batch;
+    }
+
+    /** An earlier release would say that such an entry is damaged. */
+    private static SealedBatch readable(SealedBatch batch, Tenant tenant, boolean takesFormat4) {
+        if (!takesFormat4 && batch.entries().stream().map(Entry::body)
+                .anyMatch(body -> body.hasFormat4Events() && body.owner().equals(tenant.id()))) {
+            throw refusal(ErrorCode.BAD_REQUEST,
+                    "the tenant has events in format 4, which this release of the command cannot export; upgrade the command");
         }
         return batch;
     }
