@@ -1,5 +1,6 @@
 package dev.hawser.api;
 
+import dev.hawser.wire.WireReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -76,26 +77,65 @@ public final class Limits {
         if (batch.appends().isEmpty()) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "a batch needs at least one append");
         }
+        return checkSize("a batch", BATCH_APPENDS, "appends", batch.appends());
+    }
+
+    /** Returns why the atomic append is refused, or null if it is within every limit. */
+    public static Reply.@Nullable Failure check(Request.Atomic atomic) {
+        if (atomic.appends().stream().allMatch(append -> append.events().isEmpty())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "an atomic append needs at least one event");
+        }
+        Reply.Failure refusal = checkSize("an atomic append", APPEND_STREAMS, "streams", atomic.appends());
+        Set<String> seen = new HashSet<>();
+        for (int i = 0; i < atomic.appends().size() && refusal == null; i++) {
+            Reply.Failure own = checkPart(atomic.appends().get(i), seen);
+            refusal = own == null ? null : Reply.Failure.of(own.code(), "appends[" + i + "]: " + own.message());
+        }
+        return refusal;
+    }
+
+    private static Reply.@Nullable Failure checkPart(StreamAppend part, Set<String> earlierStreams) {
+        String problem = part.stream().startsWith(RESERVED_PREFIX)
+                ? RESERVED
+                : nameProblem("stream name", part.stream());
+        long expected = part.expectedVersion();
+        if (problem == null && !earlierStreams.add(part.stream())) {
+            problem = "the stream '" + part.stream() + "' is named twice; put all its events in one item";
+        } else if (expected < Request.Append.ANY_VERSION || expected >= WireReader.MAX_NUMBER) {
+            problem = "the expected version cannot be " + expected;
+        } else if (part.events().isEmpty() && expected == Request.Append.ANY_VERSION) {
+            problem = "an item without events only checks its stream, so it needs an expected version";
+        }
+        if (problem != null) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+        }
+        return part.events().isEmpty()
+                ? null
+                : check(new Request.Append("", "", part.stream(), expected, part.events()));
+    }
+
+    private static Reply.@Nullable Failure checkSize(String call, int mostItems, String items,
+            List<StreamAppend> appends) {
         long events = 0;
         long bytes = 0;
-        for (StreamAppend append : batch.appends()) {
+        for (StreamAppend append : appends) {
             events += append.events().size();
             for (Event event : append.events()) {
                 bytes += event.size();
             }
         }
-        if (batch.appends().size() > BATCH_APPENDS) {
-            return batchTooLarge(BATCH_APPENDS, "appends", batch.appends().size());
+        if (appends.size() > mostItems) {
+            return tooLarge(call, mostItems, items, appends.size());
         }
         if (events > APPEND_EVENTS) {
-            return batchTooLarge(APPEND_EVENTS, "events", events);
+            return tooLarge(call, APPEND_EVENTS, "events", events);
         }
-        return bytes > APPEND_BYTES ? batchTooLarge(APPEND_BYTES, "bytes of data and metadata", bytes) : null;
+        return bytes > APPEND_BYTES ? tooLarge(call, APPEND_BYTES, "bytes of data and metadata", bytes) : null;
     }
 
-    private static Reply.Failure batchTooLarge(int most, String what, long has) {
+    private static Reply.Failure tooLarge(String call, int most, String what, long has) {
         return Reply.Failure.of(ErrorCode.TOO_LARGE,
-                "a batch holds at most " + most + " " + what + ", and this one has " + has + "; split it");
+                call + " holds at most " + most + " " + what + ", and this one has " + has + "; split it");
     }
 
     /** Returns why one append of a batch is refused, or null. */

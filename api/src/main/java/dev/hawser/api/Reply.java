@@ -12,6 +12,11 @@ import java.util.function.UnaryOperator;
 public sealed interface Reply {
     void write(WireWriter out);
 
+    /** Whether it answers an append, plain or atomic, whose events were all there already. */
+    default boolean duplicate() {
+        return false;
+    }
+
     /**
      * All of the append's events are committed.
      *
@@ -19,7 +24,7 @@ public sealed interface Reply {
      * @param written how many of them this request added; those before them were already in the stream
      */
     record Appended(long version, String token, int written) implements Reply {
-        /** Whether every event was already there. */
+        @Override
         public boolean duplicate() {
             return written == 0;
         }
@@ -31,6 +36,30 @@ public sealed interface Reply {
 
         private static Appended read(WireReader in) {
             return new Appended(in.number(), in.string(), in.smallNumber());
+        }
+    }
+
+    /**
+     * All of an atomic append's events are committed, in one entry.
+     *
+     * @param versions for each stream in the request's order, that of its last event there, or the version that was checked
+     * @param duplicate whether an earlier request wrote them
+     */
+    record Atomic(List<Long> versions, String token, boolean duplicate) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(17).bool(true).list(versions, (version, to) -> to.number(version)).string(token).bool(duplicate);
+        }
+
+        /** A conflict has the same kind: its streams, and then an ordinary failure. */
+        private static Reply read(WireReader in, UnaryOperator<Failure> unknown) {
+            if (in.bool()) {
+                return new Atomic(in.list(Limits.APPEND_STREAMS, WireReader::number), in.string(), in.bool());
+            }
+            List<StreamHead> conflicts = in.list(Limits.APPEND_STREAMS, StreamHead::read);
+            WireReader.require(!conflicts.isEmpty() && in.u8() == 6, "not a conflict");
+            Failure failure = Failure.read(in, unknown);
+            return new Failure(failure.code, failure.message, failure.tryNode, failure.version, conflicts);
         }
     }
 
@@ -257,10 +286,21 @@ public sealed interface Reply {
      * @param version the stream's version for {@code VERSION_CONFLICT}; the node's routing version for
      *     {@code MISROUTED}; for {@code OVERLOADED}, 1 if it is only {@linkplain #isBurst a burst}; for
      *     {@code UNAVAILABLE}, 1 if it is {@linkplain #isOfTheArchive of the archive}
+     * @param conflicts for the {@code VERSION_CONFLICT} of an atomic append, each stream that was at another version than
+     *     expected, with that version. {@code version} is then the first one's.
      */
-    record Failure(ErrorCode code, String message, int tryNode, long version) implements Reply {
+    record Failure(ErrorCode code, String message, int tryNode, long version,
+            List<StreamHead> conflicts) implements Reply {
         public static final Failure SKIPPED = of(ErrorCode.SKIPPED,
                 "not written, because an earlier append to its stream in this batch did not succeed");
+
+        public Failure(ErrorCode code, String message, int tryNode, long version) {
+            this(code, message, tryNode, version, List.of());
+        }
+
+        public static Failure ofConflicts(String message, List<StreamHead> conflicts) {
+            return new Failure(ErrorCode.VERSION_CONFLICT, message, 0, conflicts.get(0).version(), conflicts);
+        }
 
         public static Failure of(ErrorCode code, String message) {
             return new Failure(code, message, 0, 0);
@@ -286,10 +326,13 @@ public sealed interface Reply {
 
         @Override
         public void write(WireWriter out) {
+            if (!conflicts.isEmpty()) {
+                out.u8(17).bool(false).list(conflicts, StreamHead::write);
+            }
             out.u8(6).u8(code.ordinal()).u8(code.fallback().ordinal()).string(message).number(tryNode).number(version);
         }
 
-        private static Reply read(WireReader in, UnaryOperator<Failure> unknown) {
+        private static Failure read(WireReader in, UnaryOperator<Failure> unknown) {
             int code = in.u8();
             int fallback = in.u8();
             if (code < ErrorCode.ALL.size()) {
@@ -325,6 +368,7 @@ public sealed interface Reply {
             case 7 -> new RoutesProof(in.bytes());
             case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
             case 9 -> Streams.read(in);
+            case 17 -> Atomic.read(in, unknown);
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));

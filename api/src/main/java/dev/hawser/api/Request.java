@@ -63,6 +63,22 @@ public sealed interface Request {
     }
 
     /**
+     * Answered by {@link Reply.Atomic}: appends to several streams of one shard, which are written all or none. One
+     * without events only checks its stream's version.
+     */
+    record Atomic(String key, String tenant, List<StreamAppend> appends) implements Write {
+        @Override
+        public String stream() {
+            return appends.get(0).stream();
+        }
+
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(17).string(shown).string(tenant).list(appends, StreamAppend::write);
+        }
+    }
+
+    /**
      * Answered by {@link Reply.Batch}: appends that each succeed or fail alone, except that one is written only after
      * those before it on its stream. A client takes them for any of the tenant's shards, and a node for one.
      */
@@ -344,6 +360,7 @@ public sealed interface Request {
             case 9 -> new AskTunnel(in.smallNumber());
             case 10 -> new OpenTunnel(in.string(), in.smallNumber());
             case 16 -> Append.read(in, true);
+            case 17 -> new Atomic(in.string(), in.string(), in.list(Limits.APPEND_STREAMS, StreamAppend::read));
             case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
             case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
             case 20 -> Feed.read(in, false);

@@ -15,6 +15,11 @@ public record StreamAppend(String stream, long expectedVersion, List<Event> even
         this(stream, Request.Append.ANY_VERSION, events);
     }
 
+    /** For an atomic append: writes nothing to the stream, and requires it to be at this version. */
+    public static StreamAppend check(String stream, long expectedVersion) {
+        return new StreamAppend(stream, expectedVersion, List.of());
+    }
+
     /** Laid out as a stored section is, so that a node can copy it and write the first version over the expected one. */
     public void write(WireWriter out) {
         out.i64(expectedVersion).string(stream).list(events, Event::writeWithTime);

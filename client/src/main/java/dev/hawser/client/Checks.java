@@ -36,6 +36,15 @@ final class Checks {
             if (problem == null) {
                 return Limits.check(batch);
             }
+        } else if (request instanceof Request.Atomic atomic) {
+            Reply.Failure refusal = Limits.check(atomic);
+            if (refusal != null) {
+                return refusal;
+            }
+            problem = name("tenant name", atomic.tenant());
+            for (int i = 0; i < atomic.appends().size() && problem == null && !parsed; i++) {
+                problem = jsonProblem(atomic.appends().get(i).events());
+            }
         } else if (request instanceof Request.Read read) {
             if (read.token() != null && read.token().length() > TEXT_CHARS) {
                 return Reply.Failure.of(ErrorCode.BAD_TOKEN, "the token is too long to be a commit token");

@@ -136,6 +136,19 @@ public final class HawserClient implements AutoCloseable {
     }
 
     /**
+     * Appends to up to 100 streams of one shard, all or none. Repeating the call returns the first result. It throws
+     * {@link VersionConflictException} unless every stream is at its expected version, also those that it only
+     * {@linkplain StreamAppend#check checks}.
+     */
+    public Reply.Atomic appendAtomic(String tenant, List<StreamAppend> appends) {
+        return await(() -> appendAtomicAsync(tenant, appends), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    public CompletableFuture<Reply.Atomic> appendAtomicAsync(String tenant, List<StreamAppend> appends) {
+        return ask(new Request.Atomic(key, tenant, appends), Reply.Atomic.class);
+    }
+
+    /**
      * Makes up to 1,000 independent appends, on any of a tenant's shards, and returns a result for each. An append is
      * written only after the earlier ones to its stream, so what follows a failure there is {@code SKIPPED}. Send again
      * those that did not succeed, in their order. This throws only if the call fails as a whole.

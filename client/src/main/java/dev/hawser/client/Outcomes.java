@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 
 /** What a caller is told of an append that took several attempts. */
 final class Outcomes {
@@ -18,6 +19,13 @@ final class Outcomes {
     static boolean provesNeverWritten(Reply.Failure failure, long expectedVersion) {
         return failure.code() == ErrorCode.ID_CONFLICT
                 || (failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() > expectedVersion);
+    }
+
+    static boolean provesNeverWritten(Reply.Failure failure, Request.Atomic atomic) {
+        return failure.code() == ErrorCode.ID_CONFLICT || failure.conflicts().stream()
+                .anyMatch(head -> atomic.appends().stream()
+                        .anyMatch(
+                                part -> part.stream().equals(head.name()) && head.version() > part.expectedVersion()));
     }
 
     static Reply.Failure unknown(Reply.Failure cause) {

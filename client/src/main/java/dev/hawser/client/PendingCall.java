@@ -116,6 +116,8 @@ final class PendingCall {
         return (request instanceof Request.Append && reply instanceof Reply.Appended)
                 || (request instanceof Request.Batch batch && reply instanceof Reply.Batch results
                         && results.results().size() == batch.appends().size())
+                || (request instanceof Request.Atomic atomic && reply instanceof Reply.Atomic done
+                        && done.versions().size() == atomic.appends().size())
                 || (request instanceof Request.Read && reply instanceof Reply.Page)
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
                 || (request instanceof Request.Streams && reply instanceof Reply.Streams)
@@ -190,7 +192,7 @@ final class PendingCall {
     }
 
     private boolean isInDoubtOf(Reply reply) {
-        return strict && reply instanceof Reply.Appended appended && appended.duplicate();
+        return strict && reply.duplicate();
     }
 
     /** Stops listening for answers, and returns the reply that the caller may be given for this last one. */
@@ -225,6 +227,9 @@ final class PendingCall {
     }
 
     private boolean provesNeverWritten(Reply.Failure failure) {
+        if (request instanceof Request.Atomic atomic) {
+            return Outcomes.provesNeverWritten(failure, atomic);
+        }
         return request instanceof Request.Append append
                 && Outcomes.provesNeverWritten(failure, append.expectedVersion());
     }

@@ -21,6 +21,10 @@ final class Snapshots {
         if (request instanceof Request.Batch batch) {
             return new Request.Batch(batch.key(), batch.tenant(), batch.appends().stream().map(Snapshots::of).toList());
         }
+        if (request instanceof Request.Atomic atomic) {
+            return new Request.Atomic(atomic.key(), atomic.tenant(),
+                    atomic.appends().stream().map(Snapshots::of).toList());
+        }
         return request instanceof Request.Call call
                 ? new Request.Call(call.key(), call.operation(), call.body().clone())
                 : request;

@@ -82,7 +82,7 @@ class BatchFormatsTest {
         Block block = throughTheWire(recent);
         assertEquals(recent.hash(), block.hash(0));
         assertEquals(recent.hash(), block.entry(0).hash());
-        assertEquals("a block holds only batches of format 2",
+        assertEquals("a block holds only events, from format 2 on",
                 assertThrows(MalformedException.class, () -> throughTheWire(old)).getMessage());
     }
 

@@ -124,7 +124,7 @@ class ReceiptTest {
         ReceiptJson.decode(ReceiptJson.encode(receipt)).verify(world.root);
 
         WireWriter proof = new WireWriter();
-        receipt.proof().write(proof);
+        receipt.proof().write(proof, false);
         String shown = new String(proof.toBytes(), StandardCharsets.ISO_8859_1);
         assertFalse(shown.contains("globex") || shown.contains("before"));
     }

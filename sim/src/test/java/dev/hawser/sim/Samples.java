@@ -10,6 +10,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
+import dev.hawser.api.StreamHead;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -170,6 +171,12 @@ public final class Samples {
                 new Request.Append(key, "tenant-1", "s", 3, List.of(TIMED.event())),
                 Request.Read.byId(key, "tenant-1", "s", "e", "token"),
                 new Reply.Page(List.of(TIMED), 0, 1, "token", 1), new Reply.FeedPage(List.of(TIMED), 1, false),
+                new Request.Atomic(key, "tenant-1", List.of(StreamAppend.check("s", 3))),
+                new Reply.Atomic(List.of(3L), "token", true),
+                Reply.Failure.ofConflicts("no", List.of(new StreamHead("s", 4))),
+                new Request.Locate(key, "tenant-1", 1, false),
+                new Reply.Located(new ShardRange(1, 2, 3, "/")),
+                new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3, "/"),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),

@@ -22,6 +22,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.ArrayDeque;
@@ -40,9 +41,9 @@ public final class Appends implements HostedShard.Listener {
     private static final long WINDOW_BYTES = 6 << 20;
 
     private final class Turn implements FairQueue.Waiter {
-        private final PendingAppend append;
+        private final PendingWrite append;
 
-        Turn(PendingAppend append) {
+        Turn(PendingWrite append) {
             this.append = append;
         }
 
@@ -65,7 +66,7 @@ public final class Appends implements HostedShard.Listener {
     private final Loop loop;
     private final Proposals proposals;
     /** In log order, all of one term. */
-    private final ArrayDeque<PendingAppend> proposed = new ArrayDeque<>(2);
+    private final ArrayDeque<PendingWrite> proposed = new ArrayDeque<>(2);
     /** Waiting for a leader to be known or ready. */
     private final List<Waits.Wait> parked = new ArrayList<>(0);
     private final Quotas quotas = new Quotas();
@@ -87,7 +88,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     /** Also for an append that has waited for something else, since many such can wake together. */
-    public void submit(PendingAppend append) {
+    public void submit(PendingWrite append) {
         if (append.tenant == null) {
             decide(append);
         } else {
@@ -95,18 +96,33 @@ public final class Appends implements HostedShard.Listener {
         }
     }
 
-    private void decide(PendingAppend append) {
-        if (!append.isStillAllowed()) {
+    private void decide(PendingWrite write) {
+        if (!write.isStillAllowed()) {
             return;
         }
+        switch (write) {
+            case PendingAppend append -> decidePlain(append);
+            case PendingAtomic atomic when takesProposals() ->
+                new AtomicAppends(this, shard, set, proposals).decide(atomic);
+            case PendingAtomic atomic -> redirect(atomic);
+        }
+    }
+
+    private boolean takesProposals() {
+        return !shard.isDropped() && shard.replica.takesProposals();
+    }
+
+    private void decidePlain(PendingAppend append) {
         PendingAppend before = append.awaited();
         if (before != null && before.isAnswered()) {
             append.answer(Reply.Failure.SKIPPED);
-        } else if (shard.isDropped() || !shard.replica.takesProposals()) {
+        } else if (!takesProposals()) {
             redirect(append);
         } else if (isLookedUp(append) && !waitsFor(before, append) && !isRepeat(append) && !isFrozen(append)) {
-            PendingAppend newest = proposals.newest(append.unsequenced.streamKey());
-            long version = newest != null ? newest.lastVersion : committedVersion(append);
+            PendingWrite newest = proposals.newest(append.unsequenced.streamKey());
+            long version = newest != null
+                    ? newest.lastVersion(append.unsequenced.streamKey())
+                    : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
                 admit(append, newest, version);
             } else if (before != null) {
@@ -131,7 +147,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     /** If so, the append is dealt with. A deposed leader may not know that its events are stored, so it proves itself first. */
-    private boolean isFrozen(PendingAppend append) {
+    boolean isFrozen(PendingWrite append) {
         boolean frozen = append.isFrozen(loop.directory);
         if (frozen && append.provedFresh) {
             append.refuse(ErrorCode.FROZEN, "the tenant is frozen, and takes no new events");
@@ -147,26 +163,30 @@ public final class Appends implements HostedShard.Listener {
             lookup(append);
             return true;
         } catch (NeedsArchiveException older) {
-            if (loop.now() - append.deadline > 0) {
-                append.answer(Histories.ARCHIVE_FAILED);
-                return false;
-            }
-            Pages.serveFromArchive(shard, set, append, history -> {
-                append.lookup = AppendLookup.of(history, shard, append.unsequenced, append.lookup);
-                loop.post(() -> submit(append));
-                return null;
-            });
+            lookUpInArchive(append);
             return false;
         }
     }
 
+    void lookUpInArchive(PendingWrite append) {
+        if (loop.now() - append.deadline > 0) {
+            append.answer(Histories.ARCHIVE_FAILED);
+            return;
+        }
+        Pages.serveFromArchive(shard, set, append, history -> {
+            append.lookUp(history, shard);
+            loop.post(() -> submit(append));
+            return null;
+        });
+    }
+
     /** Applies the rules that depend on what the stream holds. */
-    private void admit(PendingAppend append, @Nullable PendingAppend newest, long version) {
+    private void admit(PendingAppend append, @Nullable PendingWrite newest, long version) {
         String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
         if (problem != null) {
             append.refuse(ErrorCode.BAD_REQUEST, problem);
         } else if (!PositionSaves.isSave(append.unsequenced) || append.checkedAgainst == version) {
-            propose(append, version + 1);
+            propose(append, new EventBatch(version + 1, loop.platform.wallMillis(), append.unsequenced));
         } else if (newest != null) {
             retryAfter(newest, append);
         } else {
@@ -194,10 +214,15 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private AppendLookup lookup(PendingAppend append) {
-        if (append.lookup == null || !stillHold(append.lookup, append.unsequenced)) {
-            append.lookup = AppendLookup.of(set.histories.local, shard, append.unsequenced, append.lookup);
-        }
+        append.lookup = current(append.lookup, append.unsequenced);
         return append.lookup;
+    }
+
+    /** The lookup if it still holds, and otherwise a new one. */
+    AppendLookup current(@Nullable AppendLookup lookup, UnsequencedAppend unsequenced) {
+        return lookup != null && stillHold(lookup, unsequenced)
+                ? lookup
+                : AppendLookup.of(set.histories.local, shard, unsequenced, lookup);
     }
 
     private boolean stillHold(AppendLookup lookup, UnsequencedAppend unsequenced) {
@@ -210,7 +235,7 @@ public final class Appends implements HostedShard.Listener {
         return written != null && written.term() == shard.replica.term() ? written : null;
     }
 
-    private void redirect(PendingAppend append) {
+    private void redirect(PendingWrite append) {
         Replica replica = shard.replica;
         Reply.Failure elsewhere = shard.redirection();
         Reply.Failure noRoom = shard.isDropped() ? null : FullDisks.refusal(replica, set, 0);
@@ -227,17 +252,22 @@ public final class Appends implements HostedShard.Listener {
         }
     }
 
-    /** Returns whether one of the ids is taken, in which case the append is dealt with. */
-    private boolean isRepeat(PendingAppend append) {
-        for (Id128 key : append.unsequenced.eventKeys()) {
-            PendingAppend first = proposals.holding(key);
+    /** Returns whether a proposal has one of the ids, in which case the append comes back when that is decided. */
+    boolean waitsForIds(PendingWrite append, UnsequencedAppend events) {
+        for (Id128 key : events.eventKeys()) {
+            PendingWrite first = proposals.holding(key);
             if (first != null) {
                 retryAfter(first, append);
                 return true;
             }
         }
-        boolean repeats = lookup(append).repeats();
-        if (repeats && !shard.isAnswering()) {
+        return false;
+    }
+
+    /** Returns whether this replica may not yet say what its log holds, in which case the append is dealt with. */
+    boolean waitsForAudit(PendingWrite append) {
+        boolean waits = !shard.isAnswering();
+        if (waits) {
             shard.afterAudit(() -> {
                 if (shard.isAnswering()) {
                     submit(append);
@@ -245,7 +275,17 @@ public final class Appends implements HostedShard.Listener {
                     append.answer(shard.refusal());
                 }
             });
-        } else if (repeats) {
+        }
+        return waits;
+    }
+
+    /** Returns whether one of the ids is taken, in which case the append is dealt with. */
+    private boolean isRepeat(PendingAppend append) {
+        if (waitsForIds(append, append.unsequenced)) {
+            return true;
+        }
+        boolean repeats = lookup(append).repeats();
+        if (repeats && !waitsForAudit(append)) {
             Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
             long term = shard.replica.term();
             long deadline = loop.now() + loop.timeouts.archiveRead();
@@ -284,7 +324,7 @@ public final class Appends implements HostedShard.Listener {
         if (rest == null) {
             StoredPrefix all = Objects.requireNonNull(overlap.prefix());
             loop.counters.add(Counters.Kind.DUPLICATES, 1);
-            return appended(append, all.lastVersion(), all.lastEntry(), 0);
+            return new Reply.Appended(all.lastVersion(), token(all.lastEntry(), append.unsequenced.tenantId()), 0);
         }
         append.stored = overlap.prefix();
         append.unsequenced = rest;
@@ -293,7 +333,7 @@ public final class Appends implements HostedShard.Listener {
         return null;
     }
 
-    private void conflict(PendingAppend append, @Nullable PendingAppend newest) {
+    private void conflict(PendingAppend append, @Nullable PendingWrite newest) {
         long version = committedVersion(append);
         if (newest != null && version == append.expectedBeforeUnsequenced()) {
             retryAfter(newest, append);
@@ -304,7 +344,7 @@ public final class Appends implements HostedShard.Listener {
         }
     }
 
-    private void retryWhenFresh(PendingAppend append) {
+    void retryWhenFresh(PendingWrite append) {
         shard.awaitQuorumRead(append.deadline, () -> {
             append.provedFresh = true;
             submit(append);
@@ -322,51 +362,57 @@ public final class Appends implements HostedShard.Listener {
                 + " and end the stream";
     }
 
-    private void retryAfter(PendingAppend earlier, PendingAppend append) {
+    void retryAfter(PendingWrite earlier, PendingWrite append) {
         shard.awaitCommit(Objects.requireNonNull(earlier.position).index(), append.deadline, () -> submit(append),
                 () -> append.answer(shard.refusal()));
     }
 
-    private void propose(PendingAppend append, long firstVersion) {
-        UnsequencedAppend unsequenced = append.unsequenced;
-        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, unsequenced.weight());
+    void propose(PendingWrite append, EventsBody body) {
+        append.weight = body.weight();
+        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, append.weight);
         if (noRoom != null) {
             append.answer(noRoom);
-        } else if (proposedBytes + unsequenced.weight() > WINDOW_BYTES) {
+        } else if (proposedBytes + append.weight > WINDOW_BYTES) {
             append.answer(Reply.Failure.burst(ReplicaDiagnosis.name(shard.id) + " has too many appends in flight"));
-        } else if (append.tenant != null
-                && !(PositionSaves.isSave(unsequenced) ? proposals.saveQuotas : quotas).spend(append.tenant,
-                        append.bytesPerSecond, unsequenced.weight(), loop.now())) {
+        } else if (append.tenant != null && !(append.isSave() ? proposals.saveQuotas : quotas).spend(append.tenant,
+                append.bytesPerSecond(), append.weight, loop.now())) {
             append.refuse(ErrorCode.OVERLOADED,
-                    "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second "
-                            + (PositionSaves.isSave(unsequenced) ? "for saves" : "on this shard"));
+                    "the tenant is over its quota of " + append.bytesPerSecond() + " bytes a second "
+                            + (append.isSave() ? "for saves" : "on this shard"));
         } else {
-            EventBatch eventBatch = new EventBatch(firstVersion, loop.platform.wallMillis(), unsequenced);
-            append.position = shard.replica.propose(eventBatch);
-            append.lastVersion = eventBatch.lastVersion();
-            remember(unsequenced, append.position);
+            append.position = shard.replica.propose(body);
+            append.sections = body.sections();
+            remember(append.sections, append.position);
             proposed.add(append);
-            proposedBytes += unsequenced.weight();
+            proposedBytes += append.weight;
             proposals.add(append);
             append.proposedAt = loop.now();
             set.failureDetector.score.meter.proposed();
             if (append.tenant != null) {
                 set.fairQueue.proposed(append.tenant, lane, append.bytes);
             }
-            PendingAppend next = append.takeNext(loop);
-            if (next != null) {
-                next.follows = append;
-                loop.later(() -> submit(next));
+            if (append instanceof PendingAppend plain) {
+                startNext(plain);
             }
         }
     }
 
-    private void remember(UnsequencedAppend unsequenced, LogPosition position) {
+    private void startNext(PendingAppend append) {
+        PendingAppend next = append.takeNext(loop);
+        if (next != null) {
+            next.follows = append;
+            loop.later(() -> submit(next));
+        }
+    }
+
+    private void remember(List<EventBatch> sections, LogPosition position) {
         if (written == null || written.term() != position.term()) {
             written = new RecentStreams(position.term(), position.index() - 1);
             set.fairQueue.place(lane, shard.replica.log().configuration().voters());
         }
-        written.wrote(unsequenced.streamKey(), position.index());
+        for (EventBatch section : sections) {
+            written.wrote(section.unsequenced().streamKey(), position.index());
+        }
     }
 
     /** An entry at a waiting append's index may be another leader's, so the hash decides. */
@@ -377,14 +423,14 @@ public final class Appends implements HostedShard.Listener {
             if (position.index() > shard.committed() || !shard.replica.log().holds(position)) {
                 return;
             }
-            PendingAppend append = release();
+            PendingWrite append = release();
             append.committed = true;
             set.failureDetector.score.meter.committed(append.proposedAt);
             loop.counters.add(Counters.Kind.APPENDS, 1);
             if (append.tenant != null) {
                 set.fairQueue.committed(append.tenant, lane, append.bytes, loop.now() - append.proposedAt);
             }
-            append.answer(appended(append, append.lastVersion, position, append.unsequenced.eventKeys().size()));
+            append.answer(append.written(token(position, append.sections.getFirst().owner())));
         }
     }
 
@@ -393,7 +439,7 @@ public final class Appends implements HostedShard.Listener {
         onCommit();
         if (shard.isDropped() || !shard.replica.leads() || !shard.replica.isLed() || writtenThisTerm() == null) {
             while (!proposed.isEmpty()) {
-                PendingAppend append = release();
+                PendingWrite append = release();
                 if (append.tenant != null) {
                     set.fairQueue.abandoned(append.tenant, lane, append.bytes);
                 }
@@ -416,19 +462,18 @@ public final class Appends implements HostedShard.Listener {
         return !parked.isEmpty() && !shard.replica.reachesMajority();
     }
 
-    private PendingAppend release() {
-        PendingAppend append = proposed.removeFirst();
-        proposedBytes -= append.unsequenced.weight();
+    private PendingWrite release() {
+        PendingWrite append = proposed.removeFirst();
+        proposedBytes -= append.weight;
         proposals.remove(append);
         return append;
     }
 
-    private Reply appended(PendingAppend append, long version, LogPosition position, int added) {
+    String token(LogPosition position, Id128 tenantId) {
         // The directory's entries belong to no tenant, and nothing reads them by token.
-        String token = shard.id == Shards.DIRECTORY
+        return shard.id == Shards.DIRECTORY
                 ? ""
-                : new Token(shard.id, position).encode(loop.cluster(), append.unsequenced.tenantId());
-        return new Reply.Appended(version, token, added);
+                : new Token(shard.id, position).encode(loop.cluster(), tenantId);
     }
 
     @Override
@@ -436,7 +481,7 @@ public final class Appends implements HostedShard.Listener {
         if (depth < 2) {
             return depth == 0 ? proposedBytes : proposed.size() + lane.peek();
         }
-        PendingAppend first = proposed.peekFirst();
+        PendingWrite first = proposed.peekFirst();
         return first == null ? 0 : first.peek(depth - 2);
     }
 

@@ -13,7 +13,7 @@ final class Arrivals {
     private static final int MOST_AT_ONCE = 64;
     private static final int DEPTHS = 7;
 
-    private record Arrival(HostedShard shard, PendingAppend append) {
+    private record Arrival(HostedShard shard, PendingWrite append) {
         long peek(int depth) {
             return depth == 0
                     ? shard.firstCommit + append.peek(0)
@@ -30,7 +30,7 @@ final class Arrivals {
     }
 
     /** From any thread. */
-    void add(HostedShard shard, PendingAppend append) {
+    void add(HostedShard shard, PendingWrite append) {
         waiting.add(new Arrival(shard, append));
         // Most of these find nothing left. With one for each, no append waits longer than any other task.
         loop.post(submit);

@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.engine.flow.Quotas;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.EventBatch;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,30 +14,32 @@ public final class Proposals {
      * their quota is not divided.
      */
     final Quotas saveQuotas = new Quotas();
-    private final Map<Id128, PendingAppend> newestOfStream = new HashMap<>();
-    private final Map<Id128, PendingAppend> byEvent = new HashMap<>();
+    private final Map<Id128, PendingWrite> newestOfStream = new HashMap<>();
+    private final Map<Id128, PendingWrite> byEvent = new HashMap<>();
 
-    void add(PendingAppend append) {
-        newestOfStream.put(append.unsequenced.streamKey(), append);
-        for (Id128 key : append.unsequenced.eventKeys()) {
-            byEvent.put(key, append);
+    void add(PendingWrite append) {
+        for (EventBatch section : append.sections) {
+            newestOfStream.put(section.unsequenced().streamKey(), append);
+            for (Id128 key : section.unsequenced().eventKeys()) {
+                byEvent.put(key, append);
+            }
         }
     }
 
-    void remove(PendingAppend append) {
-        newestOfStream.remove(append.unsequenced.streamKey(), append);
-        for (Id128 key : append.unsequenced.eventKeys()) {
-            byEvent.remove(key);
+    void remove(PendingWrite append) {
+        for (EventBatch section : append.sections) {
+            newestOfStream.remove(section.unsequenced().streamKey(), append);
+            section.unsequenced().eventKeys().forEach(byEvent::remove);
         }
     }
 
     @Nullable
-    PendingAppend newest(Id128 streamKey) {
+    PendingWrite newest(Id128 streamKey) {
         return newestOfStream.get(streamKey);
     }
 
     @Nullable
-    PendingAppend holding(Id128 eventKey) {
+    PendingWrite holding(Id128 eventKey) {
         return byEvent.get(eventKey);
     }
 }

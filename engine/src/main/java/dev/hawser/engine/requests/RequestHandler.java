@@ -37,6 +37,8 @@ public final class RequestHandler {
             "this node's copy of the directory may be behind");
     private static final Reply.Failure TOO_MANY_AWAITING = Reply.Failure
             .burst("too many requests wait for this node to look up their credential or tenant");
+    private static final Reply.Failure NO_ATOMIC_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "an atomic append needs level 4; finish the upgrade with 'hawser cluster upgrade'");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
     private static final Reply.Failure NO_TIMES_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
@@ -185,6 +187,8 @@ public final class RequestHandler {
         } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Write write
                 && write.hasTimes()) {
             retryAfterDirectorySync(request, reservation, version, sync, NO_TIMES_YET, reply);
+        } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Atomic) {
+            retryAfterDirectorySync(request, reservation, version, sync, NO_ATOMIC_YET, reply);
         } else {
             Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version),
                     reply);
@@ -209,7 +213,7 @@ public final class RequestHandler {
     private static boolean allows(Credential credential, Request request) {
         return switch (request) {
             case Request.Append append -> credential.mayAppend(append.tenant(), append.stream());
-            case Request.Batch batch -> credential.mayWrite(batch.tenant());
+            case Request.Write several -> credential.mayWrite(several.tenant());
             case Request.Read read -> credential.mayRead(read.tenant());
             case Request.Streams streams -> credential.mayRead(streams.tenant());
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
@@ -267,6 +271,7 @@ public final class RequestHandler {
         Reply.Failure problem = switch (write) {
             case Request.Append append -> Limits.check(append);
             case Request.Batch batch -> PendingBatch.problem(batch, tenant);
+            case Request.Atomic atomic -> PendingAtomic.problem(atomic, tenant);
         };
         if (problem != null) {
             return problem;
@@ -297,13 +302,14 @@ public final class RequestHandler {
             case Request.Append append -> start(shard, new PendingAppend(loop, append, tenant, bytes, permit, reply));
             case Request.Batch batch ->
                 new PendingBatch(loop, batch, reply, append -> start(shard, append)).start(tenant, permit);
+            case Request.Atomic atomic -> start(shard, new PendingAtomic(loop, atomic, tenant, bytes, permit, reply));
         }
         return null;
     }
 
-    private void start(HostedShard shard, PendingAppend pending) {
+    private void start(HostedShard shard, PendingWrite pending) {
         try {
-            pending.lookup = AppendLookup.ahead(shards.histories().local, shard, pending.unsequenced);
+            pending.lookAhead(shards.histories().local, shard);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return;

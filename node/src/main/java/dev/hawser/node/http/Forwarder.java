@@ -75,7 +75,7 @@ final class Forwarder {
     /** A refusal of the second attempt does not show that the first wrote nothing, and nor does a duplicate. */
     private static Reply settle(Reply.Failure here, Reply there, boolean strict) {
         boolean stillUnknown = here.code() == ErrorCode.OUTCOME_UNKNOWN && (there instanceof Reply.Failure
-                || (strict && there instanceof Reply.Appended appended && appended.duplicate()));
+                || (strict && there.duplicate()));
         return stillUnknown ? here : there;
     }
 }

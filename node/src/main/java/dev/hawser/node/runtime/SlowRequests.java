@@ -86,6 +86,8 @@ public final class SlowRequests {
                     + trace(append.events().stream().findFirst().map(Event::metadataText).orElse(null));
             case Request.Batch batch ->
                 "batch tenant=" + quote(batch.tenant()) + " appends=" + batch.appends().size() + outcome;
+            case Request.Atomic atomic ->
+                "atomic tenant=" + quote(atomic.tenant()) + " streams=" + atomic.appends().size() + outcome;
             case Request.Read read -> "read" + names(read.tenant(), read.stream()) + outcome;
             default -> request.getClass().getSimpleName() + outcome;
         };

@@ -20,6 +20,7 @@ import dev.hawser.sim.world.World;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -79,6 +80,8 @@ final class FalseReplies {
             case Request.Append append -> new Reply.Appended(
                     world.history.stream(append.tenant(), append.stream()).size() + append.events().size(), "token",
                     append.events().size());
+            case Request.Atomic atomic ->
+                new Reply.Atomic(Collections.nCopies(atomic.appends().size(), 1L), "token", false);
             case Request.Batch batch -> new Reply.Batch(IntStream.range(0, batch.appends().size())
                     .mapToObj(place -> plausible(batch.item(place))).toList());
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, "token", 1);
