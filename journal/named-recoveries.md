@@ -84,6 +84,35 @@ Rule 4's majority is counted by the directory's placement, and a recovered direc
 The command first applies the orders that only the archive has, so with an archive hardly any is lost. While the directory may lack orders, [nothing is recovered](bugs/lost-move-is-served-twice.md) if the silent nodes are enough to serve a shard.
 And a replica on the far side of a lost move is set aside (`LostMoves`).
 
+## Events that no poll reaches
+
+The rule is that a recovery deletes no acknowledged event that a node holds, and leaves none out of reach, without a copy in `set-aside/`. Rule 9 covered only replicas that are still members. Two cases escaped it.
+
+**A former replica.** A node that returned after its shard had moved deleted its copy as soon as it heard a new member lead. It must learn the shard's history first, and below level 4 it may send no new message until a record exists.
+
+| Option | Verdict |
+|---|---|
+| Set aside every replica that missed its move | An ordinary move past a stopped node would fill that node's disk. |
+| Put the history in the directory's report of the move | A new record needs level 4, and a recovery works at level 3. |
+| Always ask the leader | The release before never answers, so no disk would be freed during a roll. |
+| The leader tells former members unasked | Silence would have to mean "no recovery", so a lost message would lose events. |
+| The heartbeat that says "I lead" also says "I know of a recovery", and only then is the leader asked | Chosen. The flag is a repeat of the last shard led, which the release before reads as the same set. |
+
+A replica that had seen its move begin used to go at once. That was a third hole: it may have seen that in the old history, and then been cut off. So every former replica now waits for the new leader's next heartbeat, and those are 100 ms apart.
+A fourth was the copy from before a shard of one or two members grew, which was emptied without waiting for its poll.
+
+**A lost tenant.** Its events stay in the logs under an id that the directory no longer has.
+
+| Option | Verdict |
+|---|---|
+| Give the new tenant the old id and shards | The nodes that know them may return only after it has been created and written to. The name may also have gone to another customer. |
+| `DirectoryRewind` sets aside the tenants that it gives up | A follower takes entries of tenants that it has yet to hear of, and the command's fall-back does not pass through it. |
+| Search the logs for entries of no tenant, once in each history of the directory | Chosen (`LostTenants`). It reads each entry's owner from the index, and the log only for those of no tenant. Its cost on a large node has not been measured. |
+
+The search follows the recovery, so the events are out of reach for a moment before they are in a file. Trims and deletions after a move wait for it, and it is noted only at its end, so a crash repeats it.
+
+A token's check value needs the lost tenant's id, which may be on no disk. So a tenant that is younger than a recovery answers any well-formed token that is not its own with `lost_in_restore`. Older tenants still say `bad_token`.
+
 ## What the first version missed
 
 The model passed at once. These came from the simulator's random recoveries, from running the manual, and from a model tester on real processes.
