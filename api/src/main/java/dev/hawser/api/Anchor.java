@@ -55,7 +55,7 @@ public record Anchor(long index, int fingerprint, int history) {
         return history;
     }
 
-    private static int readBits(WireReader in) {
+    static int readBits(WireReader in) {
         long bits = in.number();
         WireReader.require(bits >>> Integer.SIZE == 0, "more than 32 bits");
         return (int) bits;

@@ -37,6 +37,7 @@ public final class Cursor {
     private static final int HAS_SKIP = 1;
     private static final int HAS_FINGERPRINT = 2;
     private static final int FLAG_BITS = 2;
+    static final long INDEX_LIMIT = WireReader.MAX_NUMBER >> FLAG_BITS;
     private static final int LEAST_MARK = 1 << 23;
 
     /**
@@ -138,7 +139,7 @@ public final class Cursor {
             WireReader.require(places.size() < MOST_SHARDS, "too many shards");
             long packed = in.number();
             long flags = packed & ((1 << flagBits) - 1);
-            WireReader.require(packed >> flagBits < WireReader.MAX_NUMBER >> FLAG_BITS, "index out of range");
+            WireReader.require(packed >> flagBits < INDEX_LIMIT, "index out of range");
             boolean known = (flags & HAS_FINGERPRINT) != 0;
             places.add(new Place(places.size(), packed >> flagBits, (flags & HAS_SKIP) == 0 ? 0 : in.smallNumber(),
                     known ? readInt(in) : Anchor.UNKNOWN, known ? readOneOf(histories, in) : Anchor.UNKNOWN));

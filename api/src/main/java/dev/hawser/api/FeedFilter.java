@@ -55,11 +55,7 @@ public record FeedFilter(String prefix, @Nullable Instant since, @Nullable Insta
     }
 
     public static FeedFilter read(WireReader in) {
-        return new FeedFilter(in.string(), in.optional(FeedFilter::readTime), in.optional(FeedFilter::readTime));
-    }
-
-    private static Instant readTime(WireReader in) {
-        return Instant.ofEpochSecond(EventEncoding.readEpochSecond(in), EventEncoding.readNanos(in));
+        return new FeedFilter(in.string(), in.optional(EventEncoding::readTime), in.optional(EventEncoding::readTime));
     }
 
     @Override

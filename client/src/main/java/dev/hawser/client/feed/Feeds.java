@@ -246,7 +246,7 @@ public final class Feeds {
 
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
-        return new Positions(this, sender, key, tenant, scheduler, unsettledSaves);
+        return new Positions(this, sender, key, cluster, tenant, scheduler, unsettledSaves);
     }
 
     Cursor parse(@Nullable String text, FeedScope scope, int width) {

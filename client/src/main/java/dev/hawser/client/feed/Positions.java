@@ -53,8 +53,14 @@ public final class Positions {
      */
     public record Page(List<Status> positions, @Nullable String next) {}
 
-    /** What a name holds, with its group's workers. */
-    record Held(Saved saved, Roster roster, SaveId id) {}
+    /**
+     * What a name holds, with its group's workers.
+     *
+     * @param depth how many partial saves have followed the last whole one
+     */
+    record Held(Saved saved, Roster roster, SaveId id, int depth) {
+        static final Held NOTHING = new Held(new Saved(null, 0), Roster.NONE, SaveId.UNNAMED, 0);
+    }
 
     record Name(String tenant, String name) {}
 
@@ -67,8 +73,9 @@ public final class Positions {
     private final String key;
     private final String tenant;
     private final Scheduler scheduler;
+    private final SaveChain chain;
 
-    Positions(Feeds feeds, Feeds.Sender sender, String key, String tenant, Scheduler scheduler,
+    Positions(Feeds feeds, Feeds.Sender sender, String key, String cluster, String tenant, Scheduler scheduler,
             Map<Name, Unsettled> unsettled) {
         this.feeds = feeds;
         this.unsettled = unsettled;
@@ -76,6 +83,7 @@ public final class Positions {
         this.sender = sender;
         this.key = key;
         this.tenant = tenant;
+        chain = new SaveChain(sender, key, cluster, tenant);
     }
 
     public Saved load(String name) {
@@ -114,15 +122,7 @@ public final class Positions {
 
     /** Version 0 is the newest. */
     CompletableFuture<Held> read(String name, long version) {
-        return sender.send(new Request.Read(key, tenant, stream(name), version, 1, true, null)).thenApply(reply -> {
-            List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
-            if (newest.isEmpty()) {
-                return new Held(new Saved(null, 0), Roster.NONE, SaveId.UNNAMED);
-            }
-            Event event = newest.get(0).event();
-            return new Held(new Saved(event.data().length == 0 ? null : event.text(), newest.get(0).version()),
-                    Roster.decode(event.metadata()), SaveId.parse(event.id()));
-        });
+        return chain.read(stream(name), version);
     }
 
     /** Up to {@code limit} positions whose names follow {@code after}. Deleted ones leave a page short. */
@@ -269,7 +269,7 @@ public final class Positions {
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
         // Workers read the position after a failure, and may then write another roster beside the same cursor.
-        boolean repeatable = roster.equals(Roster.NONE);
+        boolean repeatable = !SaveId.parse(eventId).namesBatch();
         boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
                 && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);

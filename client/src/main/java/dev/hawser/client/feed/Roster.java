@@ -95,6 +95,16 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
                 owners.stream().map(owner -> owner == NOBODY ? writer.id : owner).toList());
     }
 
+    /** After a partial save, which changes only when its writer last saved. */
+    Roster savedBy(long id, long version) {
+        return new Roster(founded, types, lastEviction,
+                Stream.concat(members.stream().filter(member -> member.id != id), members.stream()
+                        .filter(member -> member.id == id)
+                        .map(member -> new Member(id, version, member.patienceMillis)))
+                        .toList(),
+                owners);
+    }
+
     Roster renamed(long id, long newId) {
         return new Roster(founded, types, lastEviction,
                 members.stream().map(

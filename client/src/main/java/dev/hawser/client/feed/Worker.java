@@ -8,7 +8,6 @@ import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.VersionConflictException;
 import dev.hawser.wire.MalformedException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +34,6 @@ public final class Worker implements AutoCloseable {
     private static final int ROUNDS_IN_PATIENCE = 4;
     /** How long past its wait a call goes on for a shard that may be only slow. */
     private static final int OVERTIME_MILLIS = 10_000;
-    private static final SecureRandom IDS = new SecureRandom();
 
     private enum Purpose {
         ROUTINE, SAVE, LEAVE
@@ -49,12 +47,13 @@ public final class Worker implements AutoCloseable {
     private final Lookout lookout;
     private final Outages outages;
     private final OwnSaves saves;
+    private final GroupWrites writes;
     private final Pace pace;
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
 
     /** Never used again once it has left the roster. That is the fence. */
-    private long id = newId();
+    private long id = GroupWrites.newWorkerId();
     private boolean joined;
     /** Of the last group that it saw, or 0. That outlasts a reset, so that a deletion is never taken for a new name. */
     private long founded;
@@ -90,6 +89,7 @@ public final class Worker implements AutoCloseable {
         lookout = new Lookout(shards, scheduler, clock, roundMillis());
         outages = new Outages(shards);
         saves = new OwnSaves(positions, group.name(), held -> parse(held.saved().cursor()));
+        writes = new GroupWrites(positions, group.name());
         pace = new Pace(group);
         done = parse(null);
     }
@@ -326,7 +326,7 @@ public final class Worker implements AutoCloseable {
             try {
                 if (next != null) {
                     sound = sound != null ? sound : isSound(saved);
-                    write(saved, sound, next, version);
+                    write(held, saved, sound, next);
                 }
                 metAt = clock.getAsLong();
                 inDoubt = false;
@@ -357,20 +357,19 @@ public final class Worker implements AutoCloseable {
      * A worker that is overtaken, or whose places are in doubt, goes back to the saved ones. If that loses a batch it takes
      * a new id, so that no other try can save the batch afterwards.
      */
-    private void write(Cursor saved, boolean sound, Roster planned, long version) {
+    private void write(Positions.Held held, Cursor before, boolean sound, Roster planned) {
         if (!sound && saves.hasUnsavedBatch() && closed) {
             throw refusal(ErrorCode.UNAVAILABLE, "a shard that this worker has read does not answer, so it has"
                     + " neither saved nor left");
         }
         boolean moves = sound && !saves.isOvertaken(id, roster);
+        Cursor saved = before.copy();
         saved.catchUp(done, slot -> moves && owns(slot));
         // Or workers that each read a little and leave would all begin with the same shard.
         saved.turnTo(done.turn(), done.pagesInTurn());
-        long nextId = !moves && saves.hasUnsavedBatch() ? newId() : id;
+        long nextId = !moves && saves.hasUnsavedBatch() ? GroupWrites.newWorkerId() : id;
         Roster next = planned.renamed(id, nextId);
-        SaveId name = saves.nextSave(id, moves);
-        Positions.Held written = new Positions.Held(
-                Positions.settle(positions.write(group.name(), saved.text(), next, name, version)), next, name);
+        Positions.Held written = writes.write(held, before, saved, next, saves.nextSave(id, moves));
         id = nextId;
         if (!moves) {
             goBackTo(saved);
@@ -407,7 +406,7 @@ public final class Worker implements AutoCloseable {
             if (saves.hasUnsavedBatch()) {
                 pace.replaced();
             }
-            id = newId();
+            id = GroupWrites.newWorkerId();
             saves.startAt(0);
         }
         roster = now;
@@ -479,10 +478,6 @@ public final class Worker implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw refusal(ErrorCode.UNAVAILABLE, "interrupted while reading a feed");
         }
-    }
-
-    private static long newId() {
-        return IDS.nextLong() | 1;
     }
 
     private static HawserException refusal(ErrorCode code, String message) {

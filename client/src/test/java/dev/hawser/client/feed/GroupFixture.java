@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 
 /** Groups over in-memory shards, by a clock that the test moves. */
@@ -24,7 +25,7 @@ abstract class GroupFixture {
     static final Group PAID = GROUP.withScope(GROUP.scope().withTypes("Paid"));
     static final int WIDTH = 6;
 
-    final FakeShards shards = new FakeShards(WIDTH);
+    final FakeShards shards;
     final List<Event> saves = new ArrayList<>();
     /** Saves whose outcome was unknown, and which may yet be written. */
     final List<Request.Append> late = new ArrayList<>();
@@ -36,6 +37,14 @@ abstract class GroupFixture {
     /** Saves are stored with the ids that an earlier release gave them. */
     boolean namesNoBatch;
     volatile int delayMillis;
+
+    GroupFixture() {
+        this(WIDTH);
+    }
+
+    GroupFixture(int width) {
+        shards = new FakeShards(width);
+    }
 
     Worker join() {
         return feeds.worker(GROUP, () -> now).start();
@@ -80,9 +89,10 @@ abstract class GroupFixture {
         }
         if (request instanceof Request.Read read) {
             int version = read.from() == 0 ? saves.size() : (int) read.from();
-            return CompletableFuture.completedFuture(new Reply.Page(saves.isEmpty()
-                    ? List.of()
-                    : List.of(new StoredEvent("acme", read.stream(), version, 0, 0, saves.get(version - 1))),
+            return CompletableFuture.completedFuture(new Reply.Page(
+                    IntStream.iterate(version, at -> at > 0, at -> at - 1).limit(read.limit())
+                            .mapToObj(at -> new StoredEvent("acme", read.stream(), at, 0, 0, saves.get(at - 1)))
+                            .toList(),
                     0, saves.size(), "", 1));
         }
         return delayMillis == 0

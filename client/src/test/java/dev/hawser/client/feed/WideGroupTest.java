@@ -1,0 +1,103 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.PartialSave;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A group over many shards, whose saves hold only what has moved. */
+class WideGroupTest extends GroupFixture {
+    private boolean refusesParts;
+
+    WideGroupTest() {
+        super(100);
+    }
+
+    @Override
+    Reply write(Request.Append append) {
+        return refusesParts && isPartial(append.events().get(0))
+                ? Reply.Failure.of(ErrorCode.BAD_TOKEN, "not a cursor")
+                : super.write(append);
+    }
+
+    @Test
+    void everyEventIsKeptOnceThroughLostSavesAndTakeovers() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Worker> workers = List.of(join(), join(), join());
+        Map<Worker, List<StoredEvent>> inHand = new HashMap<>();
+        for (int step = 0; step < 1200; step++) {
+            disturb(random, step < 1000);
+            Worker worker = workers.get(random.nextInt(workers.size()));
+            try {
+                List<StoredEvent> batch = inHand.computeIfAbsent(worker, same -> worker.next(Duration.ZERO).events());
+                handled.addAll(worker.save() ? batch : List.of());
+                inHand.remove(worker);
+            } catch (HawserException unknown) {
+                assertEquals(ErrorCode.OUTCOME_UNKNOWN, unknown.code());
+            }
+        }
+        handled.removeIf(event -> !event.event().type().equals("Paid"));
+        assertEquals(appended, Set.copyOf(handled));
+        assertEquals(appended.size(), handled.size());
+        assertEquals(List.of(), unsaved(GROUP));
+        assertTrue(saves.stream().filter(WideGroupTest::isPartial).count() > 100);
+    }
+
+    @Test
+    void aWholeSaveComesOnceInSixtyFour() {
+        Worker worker = join();
+        saveOneByOne(worker, 130);
+        assertEquals(3, saves.stream().filter(save -> !isPartial(save)).count());
+        assertTrue(saves.stream().filter(WideGroupTest::isPartial).allMatch(save -> save.size() < 50));
+    }
+
+    @Test
+    void savesAreWholeWhileTheClusterRefusesOthers() {
+        refusesParts = true;
+        Worker worker = join();
+        saveOneByOne(worker, 3);
+        refusesParts = false;
+        saveOneByOne(worker, PartialSave.MOST_DEPTH);
+        assertTrue(isPartial(saves.get(saves.size() - 1)));
+    }
+
+    @Test
+    void savesAreWholeBesideAWorkerOfAnEarlierRelease() {
+        Worker worker = join();
+        Positions positions = feeds.positions("acme");
+        Positions.Held held = positions.read("mailer").join();
+        positions.write("mailer", held.saved().cursor(), held.roster().with(new Roster.Member(77, 2, 3_600_000)),
+                SaveId.UNNAMED, 1).join();
+        appendEverywhere();
+        run(10, List.of(worker));
+        assertTrue(saves.size() > 3);
+        assertFalse(saves.stream().anyMatch(WideGroupTest::isPartial));
+    }
+
+    private void saveOneByOne(Worker worker, int events) {
+        for (int i = 0; i < events; i++) {
+            assertEquals(shards.append("acme", "s" + i, 1), worker.next(Duration.ZERO).events());
+            assertEquals(1, unsaved(GROUP).size());
+            assertTrue(worker.save());
+        }
+        assertEquals(List.of(), unsaved(GROUP));
+    }
+
+    private static boolean isPartial(Event save) {
+        return PartialSave.parse(save.text()) != null;
+    }
+}
