@@ -70,6 +70,7 @@ public final class Checker {
                 }
             }
             case Line.LateSeal seal -> violations.add(Rule.RETIRED_KEY, seal);
+            case Line.WrongSelection wrong -> violations.add(Rule.BAD_FEED, wrong);
             case Line.Stuck stuck -> violations.add(Rule.STUCK, stuck.what());
             default -> {
             }

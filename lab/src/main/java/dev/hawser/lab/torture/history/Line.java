@@ -65,6 +65,9 @@ public sealed interface Line {
      */
     record Feed(Call call, String reader, Scope scope, List<Seen> events, boolean complete) implements Line {}
 
+    /** A filtered feed gave other versions of a stream than its filter picks from the whole feed. Those that end an append are negated. */
+    record WrongSelection(String feed, String stream, List<Long> expected, List<Long> got) implements Line {}
+
     /** A load or a save of a named position: the state that it gave, or that a failed save would have made. */
     record Position(Call call, String name, boolean saves, long version, @Nullable String cursor) implements Line {}
 

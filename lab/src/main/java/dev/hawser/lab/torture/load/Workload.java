@@ -39,6 +39,7 @@ public final class Workload implements AutoCloseable {
     private final Jobs jobs;
     private final Trespasser trespasser;
     private final List<FeedReader> readers;
+    private final List<NarrowReader> narrowReaders;
     private final List<PositionKeeper> keepers;
     private final GroupWorkers group;
     private final Auditor auditor;
@@ -77,6 +78,7 @@ public final class Workload implements AutoCloseable {
         }
         keepers = List.of(new PositionKeeper(caller, tenants.of(0).getFirst(), readers.getFirst()),
                 new PositionKeeper(caller, tenants.of(3).getFirst(), kept));
+        narrowReaders = NarrowReader.of(caller, tenants.of(0).get(1));
         group = new GroupWorkers(caller, tenants.of(1));
         auditor = new Auditor(caller, tenants);
     }
@@ -84,6 +86,7 @@ public final class Workload implements AutoCloseable {
     /** {@code rate} is in new appends a second; repeats, reads and trespasses come on top. */
     public void start(int rate, SplittableRandom random) {
         readers.forEach(reader -> threads.add(spawn(reader::run)));
+        narrowReaders.forEach(reader -> threads.add(spawn(reader::run)));
         keepers.forEach(keeper -> threads.add(spawn(keeper::run)));
         threads.add(spawn(() -> group.run(null)));
         for (int fickle = 1; fickle <= 2; fickle++) {
@@ -177,6 +180,9 @@ public final class Workload implements AutoCloseable {
             thread.join();
         }
         keepers.forEach(PositionKeeper::audit);
+        for (NarrowReader reader : narrowReaders) {
+            reader.audit(patience);
+        }
         auditProofs(TrustRoot.of(Hash.parse(caller.client.cluster()), topology.retirements(directory.version())));
     }
 
@@ -220,6 +226,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         stopped = true;
         readers.forEach(FeedReader::stop);
+        narrowReaders.forEach(NarrowReader::stop);
         keepers.forEach(PositionKeeper::stop);
         group.stop();
         auditor.stop();
