@@ -154,7 +154,7 @@ position. So index files and each base get a table with a row for each tenant: i
 | Directory changes | 32 to 47; 48, 49; 50 to 59 | recovery, lost nodes, leaders and rights; the key delimiter; erasure, retention and holds |
 | Directory records | 10, 11; 12 to 15 | recovery; reports of a purge |
 | Peer messages | 64 to 95; 96 to 99; 100 to 103; 104 to 111 | recovery, flow and leaders; blocks and their acks; the archive's read-back; clocks and proofs of removal |
-| Requests and replies | 16; 17; 18; 19; 20; 21 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure |
+| Requests and replies | 16; 17; 18; 19; 20; 21; 22 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure; a tenant's usage |
 | Log records | after `BASE` | `BLOCK`, `CLOCK` |
 
 A client of level 3 cannot decode `flags` above 1. So the old kinds of read and feed give events without their time, and a new client asks for it.

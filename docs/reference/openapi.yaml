@@ -257,6 +257,19 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Position'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/usage:
+    get:
+      operationId: tenantUsage
+      summary: How many events and bytes the tenant has appended, and how many are stored.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: The totals, which include every append that was acknowledged before the call.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Usage'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/positions:
     get:
       operationId: listPositions
@@ -770,6 +783,15 @@ components:
       properties:
         name: {$ref: '#/components/schemas/Name'}
         version: {$ref: '#/components/schemas/Version'}
+    Usage:
+      type: object
+      required: [events_appended, bytes_appended, events_stored, bytes_stored]
+      description: Bytes are those of the events' data and metadata.
+      properties:
+        events_appended: {type: integer, format: int64}
+        bytes_appended: {type: integer, format: int64}
+        events_stored: {type: integer, format: int64}
+        bytes_stored: {type: integer, format: int64}
     PositionStatus:
       type: object
       required: [name, cursor, version, stream, all_tenants, lag, lag_capped, oldest_unread, workers]

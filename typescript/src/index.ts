@@ -7,5 +7,5 @@ export { newId } from './ids.js';
 export { RawJson } from './json.js';
 export type { ConnectOptions, LoopOptions, Source } from './options.js';
 export type { Position, Positions, PositionStatus } from './positions.js';
-export type { AppendOptions, Page, ReadOptions, StreamHead, Tenant } from './tenant.js';
+export type { AppendOptions, Page, ReadOptions, StreamHead, Tenant, Usage } from './tenant.js';
 export type { Handler, WorkOptions } from './worker.js';

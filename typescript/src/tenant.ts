@@ -35,6 +35,16 @@ export interface StreamHead {
   version: number;
 }
 
+/** Bytes are those of the events' data and metadata. */
+export interface Usage {
+  eventsAppended: number;
+  bytesAppended: number;
+  eventsStored: number;
+  bytesStored: number;
+}
+
+type UsageReply = Record<`${'events' | 'bytes'}_${'appended' | 'stored'}`, number>;
+
 /** One tenant's streams, feeds, positions and groups. */
 export class Tenant<E extends EventShape = EventShape> {
   readonly name: string;
@@ -96,6 +106,17 @@ export class Tenant<E extends EventShape = EventShape> {
     only(options, 'prefix');
     const parameters = { prefix: options.prefix === '' ? undefined : guard(options, 'prefix', text), limit: FULL_PAGE };
     yield* this.#cluster.list<StreamHead>(`${this.#path}/streams`, 'streams', parameters);
+  }
+
+  /** How much the tenant has appended, and how much of that is stored. */
+  async usage(): Promise<Usage> {
+    const reply = await this.#cluster.json<UsageReply>({ method: 'GET', path: `${this.#path}/usage` });
+    return {
+      eventsAppended: reply.events_appended,
+      bytesAppended: reply.bytes_appended,
+      eventsStored: reply.events_stored,
+      bytesStored: reply.bytes_stored,
+    };
   }
 
   /** Proof that one event was committed, as the text of a file for `hawser verify`. */

@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: "Events that {{ $labels.instance }} leads have waited over two hours for the archive."
           description: "A restore would lose them. Run `hawser archive status`."
+      - alert: HawserConsumerBehind
+        expr: max by (job) (hawser_position_lag_seconds) > 15 * 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An event has waited over 15 minutes for a position or group."
+          description: "Run `hawser status` as an admin for its tenant, and then `hawser position list` for its name."
       - alert: HawserDiskRunsOut
         expr: hawser_disk_days_left < 1
         for: 1h

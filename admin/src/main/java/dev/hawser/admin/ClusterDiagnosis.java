@@ -45,6 +45,7 @@ final class ClusterDiagnosis {
         moves();
         copies();
         keys();
+        PositionLag.findings(status.reports().values()).forEach(findings::add);
         return findings.stream().sorted(Comparator.comparing(Finding::level)).toList();
     }
 

@@ -32,7 +32,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
         long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
-        List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic, NodeHistories histories) {
+        List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic, NodeHistories histories,
+        List<PositionLag> lags) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -57,7 +58,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         }
         out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
                 .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write);
-        return histories.write(out).toBytes();
+        return histories.write(out).list(lags, PositionLag::write).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -69,7 +70,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool(),
                 in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of(),
                 in.hasMore() ? in.optional(NodeTraffic::read) : null,
-                in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE);
+                in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE,
+                in.hasMore() ? in.list(MANY, PositionLag::read) : List.of());
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

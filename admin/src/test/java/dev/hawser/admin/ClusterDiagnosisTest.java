@@ -90,7 +90,7 @@ class ClusterDiagnosisTest {
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
-                    histories.getOrDefault(node.id(), NodeHistories.NONE));
+                    histories.getOrDefault(node.id(), NodeHistories.NONE), List.of());
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);

@@ -196,6 +196,14 @@ public sealed interface Reply {
         }
     }
 
+    /** The events and bytes that a tenant has appended to one shard, and those of them that are still kept. */
+    record Usage(long events, long bytes, long storedEvents, long storedBytes) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(22).number(events).number(bytes).number(storedEvents).number(storedBytes);
+        }
+    }
+
     /**
      * Where a tenant lives. This never changes.
      *
@@ -370,6 +378,7 @@ public sealed interface Reply {
             case 9 -> Streams.read(in);
             case 17 -> Atomic.read(in, unknown);
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
+            case 22 -> new Usage(in.number(), in.number(), in.number(), in.number());
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

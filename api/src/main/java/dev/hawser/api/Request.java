@@ -194,15 +194,30 @@ public sealed interface Request {
         }
     }
 
+    /** A question about one of a tenant's shards, for a credential that may read the tenant. */
+    sealed interface OfShard extends Request {
+        String tenant();
+
+        int shard();
+    }
+
     /**
      * Answered by {@link Reply.Streams}, at any replica: a tenant's streams on one shard. It is linearizable.
      *
      * @param after only names above this one; empty for the first page
      */
-    record Streams(String key, String tenant, int shard, String prefix, String after, int limit) implements Request {
+    record Streams(String key, String tenant, int shard, String prefix, String after, int limit) implements OfShard {
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(8).string(shown).string(tenant).number(shard).string(prefix).string(after).number(limit);
+        }
+    }
+
+    /** Answered by {@link Reply.Usage}, at any replica: a tenant's part of one shard. It is linearizable. */
+    record Usage(String key, String tenant, int shard) implements OfShard {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(22).string(shown).string(tenant).number(shard);
         }
     }
 
@@ -364,6 +379,7 @@ public sealed interface Request {
             case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
             case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
             case 20 -> Feed.read(in, false);
+            case 22 -> new Usage(in.string(), in.string(), in.smallNumber());
             default -> null;
         };
     }

@@ -43,6 +43,7 @@ import dev.hawser.cli.events.ImportCommand;
 import dev.hawser.cli.events.PositionCommand;
 import dev.hawser.cli.events.ReadCommand;
 import dev.hawser.cli.events.StreamListCommand;
+import dev.hawser.cli.events.UsageCommand;
 import dev.hawser.cli.proofs.ExportCommand;
 import dev.hawser.cli.proofs.ReceiptCommand;
 import dev.hawser.cli.proofs.VerifyCommand;
@@ -107,6 +108,7 @@ public final class Commands {
         routes.add(new Route("status", StatusCommand.class));
         routes.add(new Route("tenant create", TenantCreate.class));
         routes.add(new Route("tenant list", TenantList.class));
+        routes.add(new Route("tenant usage", UsageCommand.class));
         routes.add(new Route("tenant quota", TenantQuota.class));
         routes.add(new Route("tenant freeze", TenantFreeze.class));
         routes.add(new Route("tenant unfreeze", TenantFreeze.Undo.class));

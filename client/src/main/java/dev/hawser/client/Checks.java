@@ -60,6 +60,8 @@ final class Checks {
         } else if (request instanceof Request.Streams streams) {
             problem = either(either(name("tenant name", streams.tenant()), number("shard", streams.shard())),
                     Limits.listingProblem(streams.prefix(), streams.after(), streams.limit()));
+        } else if (request instanceof Request.Usage usage) {
+            problem = either(name("tenant name", usage.tenant()), number("shard", usage.shard()));
         } else if (request instanceof Request.Locate locate) {
             problem = name("tenant name", locate.tenant());
         } else if (request instanceof Request.Call call) {

@@ -231,6 +231,15 @@ public final class HawserClient implements AutoCloseable {
         return StreamList.fetch(this::send, key, tenant, prefix, after, limit);
     }
 
+    /** How many events and bytes the tenant has appended, and how many are stored. */
+    public TenantUsage usage(String tenant) {
+        return await(() -> usageAsync(tenant), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<TenantUsage> usageAsync(String tenant) {
+        return TenantUsage.fetch(this::send, key, tenant);
+    }
+
     /** Asks where a tenant lives. Appends and reads do this for themselves, once for each tenant. */
     public ShardRange locate(String tenant) {
         return await(() -> locateAsync(tenant), ErrorCode.UNAVAILABLE);

@@ -44,8 +44,8 @@ final class MetadataFetcher {
             return locate(call, read.tenant(), read.stream());
         } else if (call.request instanceof Request.Feed feed) {
             return feed.tenant() == null ? place(call, feed.shard()) : locate(call, feed.tenant(), null);
-        } else if (call.request instanceof Request.Streams streams) {
-            return locate(call, streams.tenant(), null);
+        } else if (call.request instanceof Request.OfShard ofShard) {
+            return locate(call, ofShard.tenant(), null);
         } else if (call.request instanceof Request.Call named && named.operation().equals(Request.Call.RECEIPT)) {
             return locateReceipt(call, new WireReader(named.body()));
         } else if (call.request instanceof Request.Locate locate) {
@@ -101,8 +101,8 @@ final class MetadataFetcher {
         if (stream != null) {
             return place(call, shards.shardOf(stream));
         }
-        if (call.request instanceof Request.Streams streams) {
-            return place(call, streams.shard());
+        if (call.request instanceof Request.OfShard ofShard) {
+            return place(call, ofShard.shard());
         }
         int shard = ((Request.Feed) call.request).shard();
         return shards.contains(shard) ? place(call, shard) : refuse(call, "that shard is not part of this feed");

@@ -50,7 +50,7 @@ public record StreamList(List<StreamHead> streams, @Nullable String next) {
                 knownThrough.isPresent() || size < all.size() ? all.get(size - 1).name() : null);
     }
 
-    private static <R extends Reply> R expect(Class<R> type, Reply reply) {
+    static <R extends Reply> R expect(Class<R> type, Reply reply) {
         if (reply instanceof Reply.Failure failure) {
             throw HawserException.of(failure);
         }

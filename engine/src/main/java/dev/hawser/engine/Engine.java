@@ -44,6 +44,7 @@ import dev.hawser.engine.replicas.Vouching;
 import dev.hawser.engine.requests.Appends;
 import dev.hawser.engine.requests.DirectoryFreshness;
 import dev.hawser.engine.requests.DirectoryReads;
+import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.engine.requests.Proposals;
 import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.peer.gate.Peer;
@@ -392,6 +393,11 @@ public final class Engine {
 
     public long boot() {
         return boot;
+    }
+
+    /** A new one, for a thread of the caller's own. */
+    public PositionLags positionLags() {
+        return new PositionLags(shards, loop.store);
     }
 
     /** For reading what may be archived. */

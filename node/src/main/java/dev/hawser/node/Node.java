@@ -30,6 +30,7 @@ import dev.hawser.node.operations.Operations;
 import dev.hawser.node.operations.ProofOperations;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.EngineLoop;
+import dev.hawser.node.runtime.LagWatch;
 import dev.hawser.node.runtime.Latencies;
 import dev.hawser.node.runtime.NativeEcdsa;
 import dev.hawser.node.runtime.NodeContext;
@@ -86,6 +87,7 @@ public final class Node implements NodeContext, AutoCloseable {
     private final Wiring wiring;
     private final ArchiveWatch archive;
     private final TrafficMeter traffic;
+    private final LagWatch lag;
     private final SlowRequests slowRequests;
     private final Operations operations;
     private final HawserClient client;
@@ -144,6 +146,8 @@ public final class Node implements NodeContext, AutoCloseable {
             traffic = new TrafficMeter(parts.latencies(), () -> Stream.of(ErrorCode.values())
                     .filter(code -> code.isPassing() && code != ErrorCode.MISROUTED)
                     .mapToLong(wiring.engine.counters()::refused).sum(), System::nanoTime);
+            lag = new LagWatch(wiring.engine.positionLags());
+            onClose(lag);
             slowRequests = new SlowRequests(config.slowRequest(), System::nanoTime, alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
@@ -217,6 +221,7 @@ public final class Node implements NodeContext, AutoCloseable {
         onClose(() -> reviews.cancel(false));
         repeat(archive::tick, ArchiveWatch.TICK_SECONDS);
         repeat(traffic::tick, TrafficMeter.TICK_SECONDS);
+        repeat(lag::tick, LagWatch.TICK_SECONDS);
     }
 
     private void repeat(Runnable task, long seconds) {
@@ -349,6 +354,11 @@ public final class Node implements NodeContext, AutoCloseable {
     @Override
     public Latencies.OfNode latencies() {
         return parts.latencies();
+    }
+
+    @Override
+    public LagWatch lag() {
+        return lag;
     }
 
     @Override

@@ -52,7 +52,7 @@ public final class Reservation implements AutoCloseable {
     /** Takes what a request needs while it waits. Returns the refusal, holding nothing, if that is past a share. */
     public synchronized Reply.@Nullable Failure admit(Request request) {
         boolean reads = request instanceof Request.Read || request instanceof Request.Feed
-                || request instanceof Request.Streams;
+                || request instanceof Request.OfShard;
         if (!add(Resource.BYTES, Footprint.of(request))) {
             return refusal(Resource.BYTES);
         }

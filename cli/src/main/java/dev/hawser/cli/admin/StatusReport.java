@@ -6,6 +6,7 @@ import dev.hawser.admin.CopyProgress;
 import dev.hawser.admin.Finding;
 import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.PositionLag;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.archive.ArchiveLine;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
         int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level,
-        Copying copying, ArchiveLine archive, List<String> preferLeaders) {
+        Copying copying, ArchiveLine archive, List<String> preferLeaders, long positionLagSeconds) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
@@ -65,7 +66,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                 row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList(),
                 status.level(),
                 new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null),
-                ArchiveLine.of(ArchiveSummary.of(status)), status.directory().leaderZones().names());
+                ArchiveLine.of(ArchiveSummary.of(status)), status.directory().leaderZones().names(),
+                PositionLag.of(status.reports().values()).stream().mapToLong(PositionLag::seconds).max().orElse(0));
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {

@@ -31,6 +31,9 @@ final class StatusText {
         if (!report.preferLeaders().isEmpty()) {
             lines.add(preference(report, members));
         }
+        if (report.positionLagSeconds() > 0) {
+            lines.add("The slowest position or group is " + report.positionLagSeconds() + " s behind.");
+        }
         for (StatusReport.Advice finding : report.findings()) {
             lines.add("");
             lines.add("%-8s %s".formatted(finding.level().toUpperCase(Locale.ROOT), finding.what()));

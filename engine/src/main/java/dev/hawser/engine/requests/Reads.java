@@ -10,6 +10,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Resource;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.NotInMemoryException;
 import java.util.function.Function;
@@ -143,6 +144,16 @@ final class Reads {
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
                 () -> inTurn(shard, pending, history -> StreamLists.page(history, request, tenant, pending)),
                 shard::refusal));
+    }
+
+    /** From any thread. */
+    void usage(HostedShard shard, PendingRead pending, Tenant tenant) {
+        loop.post(
+                () -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> inTurn(shard, pending, history -> {
+                    Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
+                    // No event is ever removed, so all that was appended is stored.
+                    return new Reply.Usage(usage.events(), usage.bytes(), usage.events(), usage.bytes());
+                }), shard::refusal));
     }
 
     void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,

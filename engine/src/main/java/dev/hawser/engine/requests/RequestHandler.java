@@ -171,7 +171,7 @@ public final class RequestHandler {
             case Request.Read read -> read.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
-            case Request.Streams streams -> streams.tenant();
+            case Request.OfShard ofShard -> ofShard.tenant();
             case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> null;
         };
         Tenant tenant = name == null ? null : directory.tenant(name);
@@ -215,7 +215,7 @@ public final class RequestHandler {
             case Request.Append append -> credential.mayAppend(append.tenant(), append.stream());
             case Request.Write several -> credential.mayWrite(several.tenant());
             case Request.Read read -> credential.mayRead(read.tenant());
-            case Request.Streams streams -> credential.mayRead(streams.tenant());
+            case Request.OfShard ofShard -> credential.mayRead(ofShard.tenant());
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
             case Request.Feed feed ->
                 feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
@@ -256,6 +256,8 @@ public final class RequestHandler {
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Feed feed ->
                 feed(feed, tenant, new PendingRead(loop, permit, reservation, reply));
+            case Request.Usage usage -> usage(usage.shard(), Objects.requireNonNull(tenant),
+                    new PendingRead(loop, permit, reservation, reply));
             case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Locate locate ->
@@ -351,6 +353,12 @@ public final class RequestHandler {
         return problem != null
                 ? Reply.Failure.of(ErrorCode.BAD_REQUEST, problem)
                 : startRead(request.shard(), pending, shard -> reads.streams(shard, pending, request, tenant));
+    }
+
+    private @Nullable Reply usage(int id, Tenant tenant, PendingRead pending) {
+        return tenant.shards().contains(id)
+                ? startRead(id, pending, shard -> reads.usage(shard, pending, tenant))
+                : Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not one of the tenant's");
     }
 
     private @Nullable Reply startRead(int id, PendingRead pending, Consumer<HostedShard> start) {

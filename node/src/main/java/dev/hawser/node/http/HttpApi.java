@@ -72,6 +72,7 @@ final class HttpApi {
                 .add("PUT", TENANT + "/positions/{name}", timed(slow, positions::save))
                 .add("DELETE", TENANT + "/positions/{name}", positions::delete)
                 .add("POST", TENANT + "/positions/{name}/reset", positions::reset)
+                .add("GET", TENANT + "/usage", new UsageEndpoint(backend))
                 .add("GET", TENANT + "/positions", positions::list)
                 .add("POST", TENANT + "/groups/{name}/next", groups::next)
                 .add("POST", TENANT + "/groups/{name}/leave", groups::leave)

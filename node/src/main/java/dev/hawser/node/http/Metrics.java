@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.admin.NodeArchive;
+import dev.hawser.admin.PositionLag;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.engine.NodeReport;
@@ -55,6 +56,8 @@ final class Metrics {
         metrics.health(node, report);
         metrics.certificates(node.keys().expiry(), ownExpiry);
         metrics.archive(node.archive().describe(archive));
+        metrics.gauge("position_lag_seconds", "The longest that an event has waited for a position or group kept here.",
+                (double) node.lag().worst(false).stream().mapToLong(PositionLag::seconds).max().orElse(0));
         metrics.pools(node.pools());
         metrics.http(api, forwarded);
         ByteArrayOutputStream text = new ByteArrayOutputStream();

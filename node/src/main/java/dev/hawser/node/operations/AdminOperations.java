@@ -93,7 +93,8 @@ public final class AdminOperations {
         RollCalls.register(node, operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
         RecoveryOperations.register(node.engine(), operations);
-        operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()), MONITOR);
+        operations.registerForAdmins(AdminClient.STATUS,
+                (credential, _) -> new Reply.Result(admin.status(credential.admin()).encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,
                 PROVISIONER);
         operations.registerForAdmins(AdminClient.VERSION,
@@ -178,7 +179,7 @@ public final class AdminOperations {
                 tenant.bytesPerSecond(), tenant.frozen());
     }
 
-    private NodeStatus status() throws InterruptedException, ExecutionException {
+    private NodeStatus status(boolean isAdmin) throws InterruptedException, ExecutionException {
         NodeReport report = engine.report().get();
         long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
         Map<String, Long> byReason = new TreeMap<>(node.refusals().byCode());
@@ -203,7 +204,7 @@ public final class AdminOperations {
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
                 report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling(),
                 report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent(),
-                histories(report));
+                histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()));
     }
 
     private static NodeHistories histories(NodeReport report) {

@@ -48,6 +48,8 @@ public interface NodeContext {
 
     TrafficMeter traffic();
 
+    LagWatch lag();
+
     SlowRequests slowRequests();
 
     Alarms alarms();

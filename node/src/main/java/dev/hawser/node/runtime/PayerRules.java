@@ -17,7 +17,7 @@ public record PayerRules(Directory directory) {
             case Request.Write write -> write.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
-            case Request.Streams streams -> streams.tenant();
+            case Request.OfShard ofShard -> ofShard.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Call call -> ProofCalls.tenantOf(call);
             default -> null;

@@ -71,7 +71,7 @@ final class Isolation extends Check {
             case Request.Append append -> append.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
-            case Request.Streams streams -> streams.tenant();
+            case Request.OfShard ofShard -> ofShard.tenant();
             case Request.Locate locate -> locate.tenant();
             default -> null;
         };

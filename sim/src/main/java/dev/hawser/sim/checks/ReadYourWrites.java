@@ -42,6 +42,8 @@ final class ReadYourWrites extends Check {
             world.reach(Landmark.FEED_READ, call.boot);
         } else if (call.request instanceof Request.Streams streams && reply instanceof Reply.Streams page) {
             checkListing(call, streams, page);
+        } else if (call.request instanceof Request.Usage asked && reply instanceof Reply.Usage usage) {
+            checkUsage(call, asked, usage);
         } else if (reply instanceof Reply.Failure failure) {
             checkRefusal(call, failure);
         }
@@ -113,6 +115,16 @@ final class ReadYourWrites extends Check {
                     && version <= history.stream(asked.tenant(), name).size(),
                     () -> call + " lists " + name + " at version " + version + ", which was not current");
         }
+    }
+
+    /** Usage is that of the log at some moment of the call. */
+    private void checkUsage(Call call, Request.Usage asked, Reply.Usage usage) {
+        List<StoredEvent> all = history.log(asked.shard()).stream().flatMap(fact -> fact.entry.events().stream())
+                .filter(event -> event.tenant().equals(asked.tenant())).toList();
+        long least = all.stream().filter(event -> event.index() <= call.committedBefore(asked.shard())).count();
+        require(usage.events() >= least && usage.events() <= all.size()
+                && usage.bytes() == StoredEvent.dataBytes(all.subList(0, (int) usage.events())),
+                () -> call + " gives " + usage + ", and must count from " + least + " to " + all.size() + " events");
     }
 
     private void checkFeed(Invocation call, Request.Feed feed, Reply.FeedPage page) {

@@ -158,7 +158,9 @@ public final class Clients implements Watcher {
             case 7, 8 -> account.appends.isEmpty() ? read(account.key, account, stream, null) : repeat(account);
             case 9, 10, 15 -> read(account.key, account, stream, null);
             case 11, 12 -> read(account.key, account, stream, recentToken(account));
-            case 13, 14 -> feed(account);
+            case 13, 14 -> dice.oneIn(6)
+                    ? new Request.Usage(account.key, account.tenant, range(account.tenant).shardOf(stream))
+                    : feed(account);
             default -> intrude(account, stream);
         };
     }

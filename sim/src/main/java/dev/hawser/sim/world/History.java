@@ -153,7 +153,7 @@ public final class History {
 
     /** Nothing is promised of a request's answer while its shard, or the directory, may be misled there. */
     boolean mayBeMisled(Boot boot, Request request) {
-        Integer shard = request instanceof Request.Streams listing ? (Integer) listing.shard() : shardOf(request);
+        Integer shard = request instanceof Request.OfShard ofShard ? (Integer) ofShard.shard() : shardOf(request);
         return mayBeMisled(boot, DIRECTORY) || (shard != null && mayBeMisled(boot, shard));
     }
 

@@ -102,6 +102,7 @@ public final class Words {
             case Request.Append r -> "append " + r.tenant() + "/" + r.stream() + " " + ids(r.events())
                     + (r.expectedVersion() < 0 ? "" : " expecting " + r.expectedVersion());
             case Request.Read r -> (r.token() == null ? "fresh read " : "token read ") + r.tenant() + "/" + r.stream();
+            case Request.Usage r -> "usage " + r.tenant() + " s" + r.shard();
             case Request.Streams r -> "list " + r.tenant() + " s" + r.shard();
             case Request.Feed r -> "feed " + r.tenant() + " s" + r.shard() + " after " + r.after();
             default -> request.getClass().getSimpleName();

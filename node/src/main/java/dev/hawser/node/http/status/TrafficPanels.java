@@ -3,6 +3,7 @@ package dev.hawser.node.http.status;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeTraffic;
 import dev.hawser.admin.NodeTraffic.Work;
+import dev.hawser.admin.PositionLag;
 import dev.hawser.node.runtime.Latencies;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -20,9 +21,11 @@ final class TrafficPanels {
 
     private final Html html;
     private final Map<Integer, NodeTraffic> byNode = new TreeMap<>();
+    private final List<PositionLag> lags;
 
     TrafficPanels(Html html, Collection<NodeStatus> reports) {
         this.html = html;
+        lags = PositionLag.of(reports);
         for (NodeStatus report : reports) {
             NodeTraffic traffic = report.traffic();
             if (traffic != null) {
@@ -47,6 +50,17 @@ final class TrafficPanels {
                 .note(slowest.isEmpty() ? "No node has lately served a call." : "The time within which 99% ended.")
                 .table(List.of("Node", "Appends a second", "Appends", "Reads", "Syncs"), slowest, MOST_NODES)
                 .close("section");
+        html.section("Consumers")
+                .note(lags.isEmpty()
+                        ? "No position or group is behind."
+                        : "How long an event has waited for the slowest position or group.")
+                .table(List.of("Tenant", "Behind"), lags.stream().map(TrafficPanels::lag).toList(), Integer.MAX_VALUE)
+                .close("section");
+    }
+
+    private static List<Object> lag(PositionLag lag) {
+        return List.of(lag.tenant().isEmpty() ? "Shown to admins" : lag.tenant(),
+                new Html.Figure(String.format(Locale.ROOT, "%,d s", lag.seconds())));
     }
 
     private static long tail(NodeTraffic traffic) {

@@ -6,6 +6,7 @@ import dev.hawser.admin.NodeHistories;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeTraffic;
 import dev.hawser.admin.NodeVersion;
+import dev.hawser.admin.PositionLag;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.topology.AuthorityKey;
@@ -85,6 +86,6 @@ final class TroubledCluster {
                 new NodeTraffic(30_000, new NodeTraffic.Work(12_000, 5000, node == 77 ? 250_000 : 25_000),
                         new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
                         node == 77 ? 45 : 0),
-                NodeHistories.NONE);
+                NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3))));
     }
 }

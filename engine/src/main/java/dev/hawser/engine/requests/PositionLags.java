@@ -1,0 +1,141 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.history.History;
+import dev.hawser.engine.loop.LoopView;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardsView;
+import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.Store;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Finds the saved positions that an event waits for. It uses only this node's replicas, since a node may learn nothing of other
+ * shards: it sees a position that one of them keeps, at its places in any of them. For one thread, which may wait for the archive.
+ */
+public final class PositionLags {
+    private static final long NOTHING_UNREAD = Long.MAX_VALUE;
+    /** Of one tenant on one shard. */
+    private static final int MOST_POSITIONS = 1000;
+    /** The first event usually decides. Other positions' saves may come before it. */
+    private static final List<Integer> PAGE_LIMITS = List.of(1, 16, 256);
+    private static final byte[] POSITIONS = Limits.POSITION_PREFIX.getBytes(StandardCharsets.UTF_8);
+
+    /** A tenant's position, and when the oldest event that it has not passed was appended */
+    public record Behind(String tenant, long unreadMillis) {}
+
+    private record Save(Id128 position, Store.Head head) {}
+
+    private final LoopView loop;
+    private final ShardsView shards;
+    private final Store store;
+    /** Until a position moves, the same event waits for it. That may be only in the archive by now. */
+    private Map<Save, Behind> known = Map.of();
+
+    public PositionLags(ShardsView shards, Store store) {
+        this.shards = shards;
+        this.store = store;
+        loop = shards.loop();
+    }
+
+    /** Looks at every position, while {@code goesOn}. */
+    public List<Behind> survey(BooleanSupplier goesOn) {
+        Map<Save, Behind> found = new HashMap<>();
+        for (Tenant tenant : loop.directory.tenants()) {
+            for (int id : tenant.shards().shards()) {
+                HostedShard shard = shards.get(id);
+                // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
+                if (shard != null && shard.isAnswering() && goesOn.getAsBoolean()
+                        && (tenant.shards().width() > 1 || shard.redirection() == null)) {
+                    survey(tenant, id, found);
+                }
+            }
+        }
+        known = found;
+        return List.copyOf(found.values());
+    }
+
+    private void survey(Tenant tenant, int shard, Map<Save, Behind> found) {
+        for (Save save : read(tenant, history -> saves(history, tenant, shard), List.<Save>of())) {
+            Behind behind = known.get(save);
+            long unread = behind != null
+                    ? behind.unreadMillis
+                    : read(tenant, history -> oldestUnread(history, tenant, shard, save), NOTHING_UNREAD);
+            if (unread != NOTHING_UNREAD) {
+                found.put(save, new Behind(tenant.name(), unread));
+            }
+        }
+    }
+
+    private <T> T read(Tenant tenant, Function<History, T> reader, T otherwise) {
+        try {
+            return shards.histories().read(Payer.tenant(tenant.name()), reader).join();
+        } catch (RuntimeException | InternalError failure) {
+            // The replica has left or is damaged, or the archive has failed. Each has an alarm of its own.
+            return otherwise;
+        }
+    }
+
+    private static List<Save> saves(History history, Tenant tenant, int shard) {
+        List<String> names = List.of();
+        // Most tenants have no position, and many other streams.
+        for (int limit = 1, last = 0; names.size() == last && last < MOST_POSITIONS; last = limit, limit *= 10) {
+            names = history.streams(shard, tenant.id(), POSITIONS, limit).stream()
+                    .takeWhile(name -> name.startsWith(Limits.POSITION_PREFIX)).toList();
+        }
+        return names.stream().map(name -> UnsequencedAppend.streamKey(tenant.id(), name))
+                .map(key -> new Save(key, history.head(shard, key))).toList();
+    }
+
+    private long oldestUnread(History history, Tenant tenant, int shard, Save save) {
+        Cursor cursor = PositionSaves.saved(history, shard, save.position, save.head.version(),
+                new Cursor.Feed(loop.cluster().toString(), tenant.name(), null));
+        if (cursor == null) {
+            return NOTHING_UNREAD;
+        }
+        String stream = cursor.feed().stream();
+        List<Integer> own = stream == null ? tenant.shards().shards() : List.of(tenant.shards().shardOf(stream));
+        boolean ofAll = cursor.feed().tenant() == null;
+        long oldest = NOTHING_UNREAD;
+        for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
+            HostedShard read = shards.get(ofAll ? slot : own.get(slot));
+            if (read != null && read.isAnswering()) {
+                oldest = Math.min(oldest,
+                        firstUnread(history, read, cursor.feed(), tenant, cursor.place(slot).after()));
+            }
+        }
+        return oldest;
+    }
+
+    private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from) {
+        long after = from;
+        for (int i = 0; i < PAGE_LIMITS.size() && after < shard.committed(); i++) {
+            Request.Feed request = new Request.Feed("", feed.tenant(), feed.stream(), shard.id, after,
+                    PAGE_LIMITS.get(i), 0, Anchor.START, feed.filter(), null);
+            Reply.FeedPage page = Objects.requireNonNull(
+                    new FeedPages(loop, store, history, shard, request, feed.tenant() == null ? null : keeper.id())
+                            .page(after, Anchor.UNKNOWN, _ -> true));
+            for (StoredEvent event : page.events()) {
+                if (!event.stream().startsWith(Limits.RESERVED_PREFIX)) {
+                    return event.timeMillis();
+                }
+            }
+            after = page.through();
+        }
+        return NOTHING_UNREAD;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.hawser.node.runtime;
+
+import dev.hawser.admin.PositionLag;
+import dev.hawser.engine.requests.PositionLags;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the last survey of the positions on this node's replicas, and begins the next when it is due. */
+public final class LagWatch implements AutoCloseable {
+    public static final int TICK_SECONDS = 5;
+    /** A survey is followed by a rest this many times as long, so that many tenants make it rarer and not dearer. */
+    private static final int REST = 100;
+    private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final PositionLags positions;
+    private volatile List<PositionLag> worst = List.of();
+    private volatile long dueAt = System.nanoTime();
+    private volatile boolean closed;
+    private @Nullable Thread surveyor;
+
+    public LagWatch(PositionLags positions) {
+        this.positions = positions;
+    }
+
+    public synchronized void tick() {
+        if (!closed && (surveyor == null || !surveyor.isAlive()) && System.nanoTime() - dueAt >= 0) {
+            surveyor = Thread.ofPlatform().name("hawser-lag").daemon().start(this::survey);
+        }
+    }
+
+    /** As it was at the last survey, the worst first. Without names there is at most one. */
+    public List<PositionLag> worst(boolean withNames) {
+        return withNames ? worst : PositionLag.worst(worst.stream().map(lag -> new PositionLag("", lag.seconds())));
+    }
+
+    private void survey() {
+        long began = System.nanoTime();
+        long now = System.currentTimeMillis();
+        worst = PositionLag.worst(positions.survey(() -> !closed).stream()
+                .map(behind -> new PositionLag(behind.tenant(), (now - behind.unreadMillis()) / 1000)));
+        dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * (System.nanoTime() - began));
+    }
+
+    /** A survey that is under way ends at its next tenant. It is not interrupted, since that would close the store's files. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+}
