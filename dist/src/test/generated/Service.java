@@ -63,19 +63,23 @@ final class Service {
     }
 
     private static void feeds(DefaultApi api) throws ApiException {
-        var feed = api.tenantFeed(T, null, null, null, null, null, null);
+        var feed = api.tenantFeed(T, null, null, null, null, null, null, null, null, null, null, null);
         same(3, feed.getEvents().size());
-        same(1, api.streamFeed(T, S, null, null, null, List.of("Paid", "Void"), null, null).getEvents().size());
-        same(1, api(System.getenv("ADMIN")).allTenantsFeed(null, null, null, null, 1, null).getEvents().size());
+        same(true, feed.getEvents().get(2).getEndsAppend());
+        var later = java.time.OffsetDateTime.parse("9000-01-01T00:00:00+01:00");
+        same(List.of(), api.tenantFeed(T, null, null, null, null, null, null, null, later, null, null, true).getEvents());
+        same(3L, api.tenantUsage(T).getEventsAppended());
+        same(1, api.streamFeed(T, S, null, null, null, List.of("Paid", "Void"), null, null, null, null, null, null, null).getEvents().size());
+        same(1, api(System.getenv("ADMIN")).allTenantsFeed(null, null, null, null, 1, null, null, null, null, null, null).getEvents().size());
         same(null, api.loadPosition(T, "p").getCursor());
         same(1L, api.savePosition(T, "p", new SavePosition().cursor(feed.getCursor())).getVersion());
         same(2L, api.resetPosition(T, "p", null, "beginning", null).getVersion());
         same(3L, api.listPositions(T, null, null).getPositions().getFirst().getLag());
         same(true, api.deletePosition(T, "p").getDeleted());
-        var batch = api.nextBatch(T, "g", new Ticket(), null, null, null, null, null, null, null);
+        var batch = api.nextBatch(T, "g", new Ticket(), null, null, null, null, null, null, null, null, null, null, null, null);
         same(3, batch.getEvents().size());
-        api.leaveGroup(T, "g", new Ticket().ticket(batch.getTicket()), null, null);
-        same(List.of(), api.nextBatch(T, "g", new Ticket(), null, 0, null, null, null, null, null).getEvents());
+        api.leaveGroup(T, "g", new Ticket().ticket(batch.getTicket()), null, null, null, null, null);
+        same(List.of(), api.nextBatch(T, "g", new Ticket(), null, 0, null, null, null, null, null, null, null, null, null, null).getEvents());
     }
 
     private static DefaultApi api(String key) {
