@@ -143,8 +143,10 @@ final class Salvage {
     private void requireFewSilent() {
         SilentNodes silent = consent.putBack ? status.silentNodes() : status.mayHoldUnknownShards();
         if (silent.couldServeAShard()) {
+            int first = silent.nodes().getFirst();
             throw CliException.failed(
-                    "nothing was recovered, since " + RecoveryAdvice.of(silent) + ". Then see `hawser status`");
+                    "nothing was recovered, since " + RecoveryAdvice.of(silent) + ". Then see `hawser status`. Node "
+                            + first + ": " + status.silent().get(first));
         }
     }
 
