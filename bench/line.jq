@@ -8,6 +8,8 @@ def counts: to_entries | map("\(.key)=\(.value)") | join(",");
   "\(.appends_per_s | round)/s",
   "append \(.append_ms | latency)",
   (select(.reads > 0) | "read \(.read_ms | latency)"),
+  (select(.usage_ms.max > 0) | "usage \(.usage_ms | latency)"),
+  (select(.group_lag_ms.max > 0) | "group-lag \(.group_lag_ms | [.p99, .max] | map(ms) | join("/"))"),
   "stall \(.longest_shard_stall_ms | round)",
   (.elections | values | "elections \(.)"),
   (.hand_overs | values | select(. > 0) | "hand-overs \(.)"),

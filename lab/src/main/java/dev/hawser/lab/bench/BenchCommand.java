@@ -9,7 +9,9 @@ import dev.hawser.cli.support.Json;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Group;
 import dev.hawser.directory.records.Access;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -76,6 +78,9 @@ public final class BenchCommand extends HawserCommand {
     @Option(names = "--random-ids", description = "Give events ids in no order, which must be sought in an archive.")
     boolean randomIds;
 
+    @Option(names = "--workers", paramLabel = "N", description = "Workers of a group that follows all tenants (default: 1 with --mixed, or else 0).")
+    @Nullable
+    Integer workers;
     @Option(names = "--timeline", description = "Also report each second.")
     boolean timeline;
 
@@ -120,6 +125,7 @@ public final class BenchCommand extends HawserCommand {
         double warmUpSeconds = warmUp == null ? Math.min(WARM_UP_SECONDS, seconds) : warmUp;
         LoadOptions.check("--warmup", warmUpSeconds, 0, DAY_SECONDS);
         LoadOptions.check("--timeout", timeout, 1, DAY_SECONDS);
+        LoadOptions.check("--workers", workers(), 0, 256);
         LoadOptions.check("--threads", threads == null ? 1 : threads, 1, 256);
         LoadOptions.check("--connections", connections == null ? 1 : connections, 1, 100_000);
         if (mine.count() > 1 && (tenantSet == null || startAt == null)) {
@@ -145,6 +151,13 @@ public final class BenchCommand extends HawserCommand {
             Reply.Routes routes = admin.client().routes();
             Streams streams = streams(admin, client, workload, routes.shards().size(), run.seed());
             Runner runner = new Runner(run, mine, streams, terminal()::progress);
+            if (workers() > 0) {
+                Feeds feeds = Feeds.of(client.withKey(streams.key()));
+                Group group = Group
+                        .of(streams.tenants().getFirst(), "bench-" + (mine.count() > 1 ? startAt : streams.prefix()))
+                        .withScope(FeedScope.ofAllTenants()).startingAtEnd();
+                runner.follow(new GroupLoad.Plan(workers(), () -> feeds.join(group)));
+            }
             List<Integer> nodes = routes.nodes().stream().filter(Reply.NodeRoute::isMember)
                     .map(Reply.NodeRoute::id).toList();
             ServerWatch watch = mine.number() == 1 ? new ServerWatch(new AdminClient(admin.client()), nodes) : null;
@@ -181,7 +194,7 @@ public final class BenchCommand extends HawserCommand {
             key = admin.provisioning().createCredential(Access.READ_WRITE, List.of(), tenants.name()).key();
         }
         return new Streams(workload, tenants.names(), tenants.locate(client.withKey(key)), key, unique + "-",
-                new Payloads(payloadSeed, randomIds));
+                new Payloads(payloadSeed, randomIds || load.mixed));
     }
 
     private ClientOptions options(double requests, Reply.Routes routes) {
@@ -189,6 +202,10 @@ public final class BenchCommand extends HawserCommand {
         return ClientOptions.defaults().withTimeout(Duration.ofSeconds(timeout))
                 .withThreads(threads(Math.max(requests / CLIENT_REQUESTS_A_THREAD, unbatched)))
                 .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 512L << 20));
+    }
+
+    private int workers() {
+        return workers != null ? workers : load.mixed ? 1 : 0;
     }
 
     private int threads(double needed) {

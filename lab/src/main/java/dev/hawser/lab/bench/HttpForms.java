@@ -7,6 +7,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.cli.support.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,7 +15,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,37 +24,58 @@ import java.util.stream.Stream;
 public final class HttpForms {
     private HttpForms() {}
 
-    public static String target(Request.Append append) {
-        return path(append.tenant(), append.stream());
+    public static String target(Request.Write write) {
+        return write instanceof Request.Batch
+                ? "/v1/tenants/" + encode(write.tenant()) + "/batch"
+                : path(write.tenant(), write.stream());
     }
 
     public static String target(Request.Read read) {
+        if (read.id() != null) {
+            return path(read.tenant(), read.stream()) + "/" + encode(read.id())
+                    + (read.token() == null ? "" : "?token=" + encode(read.token()));
+        }
         return path(read.tenant(), read.stream()) + "?limit=" + read.limit()
                 + (read.from() == 0 ? "" : "&from=" + read.from()) + (read.backward() ? "&direction=backward" : "")
                 + (read.token() == null ? "" : "&token=" + encode(read.token()));
     }
 
-    public static byte[] body(Request.Append append) {
+    public static byte[] body(Request.Write append) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         writeBody(append, body);
         return body.toByteArray();
     }
 
-    static void writeBody(Request.Append append, OutputStream out) {
+    static void writeBody(Request.Write write, OutputStream out) {
         try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
             json.writeStartObject();
-            if (append.expectedVersion() != Request.Append.ANY_VERSION) {
-                json.writeNumberField("expected_version", append.expectedVersion());
+            if (write instanceof Request.Append) {
+                writeFields(json, write.appends().getFirst());
+            } else {
+                json.writeArrayFieldStart("appends");
+                for (StreamAppend append : write.appends()) {
+                    json.writeStartObject();
+                    json.writeStringField("stream", append.stream());
+                    writeFields(json, append);
+                    json.writeEndObject();
+                }
+                json.writeEndArray();
             }
-            json.writeArrayFieldStart("events");
-            for (Event event : append.events()) {
-                write(json, event);
-            }
-            json.writeEndArray();
             json.writeEndObject();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static void writeFields(JsonGenerator json, StreamAppend append) throws IOException {
+        if (append.expectedVersion() != Request.Append.ANY_VERSION) {
+            json.writeNumberField("expected_version", append.expectedVersion());
+        }
+        json.writeArrayFieldStart("events");
+        for (Event event : append.events()) {
+            write(json, event);
+        }
+        json.writeEndArray();
     }
 
     private static void write(JsonGenerator json, Event event) throws IOException {
@@ -72,32 +94,48 @@ public final class HttpForms {
             json.writeFieldName("metadata");
             json.writeRawValue(event.metadataText());
         }
+        if (event.occurredAt() != null) {
+            json.writeStringField("occurred_at", event.occurredAt().toString());
+        }
         json.writeEndObject();
     }
 
     /** A JSON payload comes back as the tree prints it, which is byte for byte only if it is compact and has no decimals. */
     public static Reply reply(Request request, int status, JsonNode body) {
+        if (request instanceof Request.Read read && read.id() != null && (status == 200 || body.has("served_by"))) {
+            // This form has neither a head nor a token.
+            return new Reply.Page(status == 200 ? List.of(stored(read, body)) : List.of(), 0,
+                    body.path("version").asLong(), "", body.path("served_by").asInt());
+        }
         if (status >= 300) {
             ErrorCode code = Stream.of(ErrorCode.values())
                     .filter(each -> each.code().equals(body.path("code").asText()) && each.httpStatus() == status)
                     .findFirst().orElse(ErrorCode.BAD_REQUEST);
             return new Reply.Failure(code, body.path("detail").asText(), 0, body.path("current_version").asLong());
         }
+        if (request instanceof Request.Batch batch) {
+            return new Reply.Batch(body.required("results").valueStream()
+                    .map(result -> reply(batch.item(0), result.required("status").asInt(), result)).toList());
+        }
         if (!(request instanceof Request.Read read)) {
             return appended(body);
         }
-        List<StoredEvent> events = new ArrayList<>();
-        for (JsonNode fields : body.required("events")) {
-            String id = fields.required("id").asText();
-            String type = fields.required("type").asText();
-            Event event = fields.has("data")
-                    ? Event.json(id, type, fields.get("data").toString())
-                    : Event.binary(id, type, Base64.getDecoder().decode(fields.required("data_base64").asText()));
-            events.add(new StoredEvent(read.tenant(), read.stream(), fields.required("version").asLong(), 0, 0,
-                    event.withMetadata(fields.has("metadata") ? fields.get("metadata").toString() : null)));
-        }
-        return new Reply.Page(events, body.path("next").asLong(), body.path("head").asLong(),
+        return new Reply.Page(body.required("events").valueStream().map(fields -> stored(read, fields)).toList(),
+                body.path("next").asLong(), body.path("head").asLong(),
                 body.required("token").asText(), body.path("served_by").asInt());
+    }
+
+    private static StoredEvent stored(Request.Read read, JsonNode fields) {
+        String id = fields.required("id").asText();
+        String type = fields.required("type").asText();
+        Event event = fields.has("data")
+                ? Event.json(id, type, fields.get("data").toString())
+                : Event.binary(id, type, Base64.getDecoder().decode(fields.required("data_base64").asText()));
+        JsonNode time = fields.path("occurred_at");
+        boolean timed = time.isTextual() && !time.equals(fields.get("time"));
+        return new StoredEvent(read.tenant(), read.stream(), fields.required("version").asLong(), 0, 0,
+                event.withMetadata(fields.has("metadata") ? fields.get("metadata").toString() : null)
+                        .withOccurredAt(timed ? Instant.parse(time.asText()) : null));
     }
 
     /** The command prints the same fields. */

@@ -150,7 +150,7 @@ final class HttpPool {
 
         private FullHttpRequest encode(Request request) {
             FullHttpRequest message;
-            if (request instanceof Request.Append append) {
+            if (request instanceof Request.Write append) {
                 ByteBuf body = channel.alloc().directBuffer(4096);
                 HttpForms.writeBody(append, new ByteBufOutputStream(body));
                 message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, HttpForms.target(append),
@@ -192,7 +192,7 @@ final class HttpPool {
             idle.remove(this);
             if (current != null) {
                 current.onReply().accept(Reply.Failure.of(
-                        current.request() instanceof Request.Append ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                        current.request() instanceof Request.Write ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
                         "no answer from " + address));
             }
         }

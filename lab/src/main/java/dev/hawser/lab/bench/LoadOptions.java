@@ -12,13 +12,16 @@ import picocli.CommandLine.Option;
 
 /** The flags that shape a load. */
 final class LoadOptions {
+    static final int USAGE_BYTES = 400;
+    private static final int USAGE_BATCH = 100;
+    private static final double USAGE_SHARE = 0.75;
     private static final int STANDARD_TENANTS = 40_000;
     private static final int WIDEST_BY_SHARE = 64;
     private static final int MOST_TENANTS = 10_000_000;
     private static final long MOST_STREAMS = 100_000_000;
     private static final long LONGEST_SECONDS = Duration.ofDays(1).toSeconds();
 
-    @Option(names = "--rate", paramLabel = "R", description = "Appends a second, over all parts.")
+    @Option(names = "--rate", paramLabel = "R", description = "Events a second, over all parts.")
     double rate;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure, after the warm-up.")
@@ -57,6 +60,22 @@ final class LoadOptions {
     @Option(names = "--retries", paramLabel = "SHARE", description = "Share of appends that repeat a recent one (default: 0).")
     double retries;
 
+    @Option(names = "--batch", paramLabel = "N", description = "Send batch calls of N events, each to any of one tenant's streams.")
+    @Nullable
+    Integer batch;
+    @Option(names = "--mixed", description = "Make three quarters of the events usage: JSON of 400 bytes, in batches of 100 or --batch.")
+    boolean mixed;
+
+    /** The events in a request that is not a single append. */
+    int eventsPerCall() {
+        return batch != null ? batch : mixed ? USAGE_BATCH : 1;
+    }
+
+    /** The share of all events that go in single appends. */
+    double singleShare() {
+        return mixed ? 1 - USAGE_SHARE : batch == null ? 1 : 0;
+    }
+
     int tenants() {
         return tenants == null ? STANDARD_TENANTS : tenants;
     }
@@ -68,6 +87,9 @@ final class LoadOptions {
         if (trace != null) {
             if (rate != 0 || seconds != 0) {
                 throw CliException.usage("a trace sets its own pace and length; leave out --rate and --seconds");
+            }
+            if (singleShare() < 1) {
+                throw CliException.usage("a trace has only single appends; leave out --batch and --mixed");
             }
             Trace replay = Trace.read(trace, tenants == null ? 0 : tenants);
             check("the trace's length in seconds", replay.durationNanos() / 1e9, 0, LONGEST_SECONDS);
@@ -88,6 +110,11 @@ final class LoadOptions {
         check("--conditional", conditional, 0, 1);
         check("--retries", retries, 0, 1);
         check("--conditional plus --retries", conditional + retries, 0, 1);
+        check("--batch", eventsPerCall(), 1,
+                Math.min(Limits.BATCH_APPENDS, Limits.APPEND_BYTES / Math.max(1, mixed ? USAGE_BYTES : bytes)));
+        if (singleShare() == 0 && conditional + retries > 0) {
+            throw CliException.usage("--conditional and --retries apply to single appends, and this load has none");
+        }
         return new StandardLoad(this);
     }
 
@@ -111,7 +138,8 @@ final class LoadOptions {
         return String.format(Locale.ROOT, "%.0f/s of %d bytes, %d tenants of %d streams, skew %s, reads %s", rate,
                 bytes,
                 tenants(), streams, skew, reads) + (fresh > 0 ? ", fresh " + fresh : "")
-                + (conditional > 0 ? ", conditional " + conditional : "") + (retries > 0 ? ", retries " + retries : "");
+                + (conditional > 0 ? ", conditional " + conditional : "") + (retries > 0 ? ", retries " + retries : "")
+                + (mixed ? ", mixed" : "") + (batch != null ? ", batch " + batch : "");
     }
 
     static void check(String what, double value, long least, long most) {

@@ -5,9 +5,16 @@ package dev.hawser.lab.bench;
  *
  * @param atNanos when it is due, from the start
  * @param stream numbered from 0 across all tenants
+ * @param events how many it appends, to that stream and others of its tenant
  */
-record Op(long atNanos, Kind kind, int stream, int bytes) {
+record Op(long atNanos, Kind kind, int stream, int bytes, int events) {
     enum Kind {
-        APPEND, APPEND_IF, RETRY, READ, READ_FRESH, SCAN
+        APPEND, APPEND_IF, RETRY, READ, READ_FRESH, SCAN, BATCH,
+        /** A batch of the mixed load: small JSON events, which are timed apart and not read back. */
+        USAGE
+    }
+
+    Op(long atNanos, Kind kind, int stream, int bytes) {
+        this(atNanos, kind, stream, bytes, 1);
     }
 }

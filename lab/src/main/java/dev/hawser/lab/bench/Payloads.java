@@ -4,6 +4,7 @@ import dev.hawser.api.Event;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Incompressible events that describe themselves: any event read back can be checked with nothing kept. */
@@ -15,6 +16,14 @@ record Payloads(long seed, boolean randomIds) {
 
     Payloads(long seed) {
         this(seed, false);
+    }
+
+    /** As {@link #event}, but JSON of this size, mostly hex digits. */
+    Event usage(int stream, int sequence, int bytes) {
+        Event noise = event(stream, sequence, bytes / 2);
+        String head = "{\"meter\":\"api_calls\",\"quantity\":" + sequence + ",\"trace\":\"";
+        String trace = HexFormat.of().formatHex(noise.data()).substring(0, Math.max(0, bytes - head.length() - 2));
+        return new Event(noise.id(), TYPE, (head + trace + "\"}").getBytes(StandardCharsets.US_ASCII), true);
     }
 
     /** The event that is number {@code sequence} among those sent to a stream. */
@@ -42,7 +51,10 @@ record Payloads(long seed, boolean randomIds) {
             int sequence = randomIds
                     ? (int) (Long.parseLong(id.substring(id.indexOf('-') + 1)) - FIXED_WIDTH)
                     : Integer.parseInt(id, 0, Math.max(id.indexOf('-'), 0), 10);
-            return event.equals(event(stream, sequence, event.data().length)) ? sequence : 0;
+            int bytes = event.data().length;
+            return event.equals(event.json() ? usage(stream, sequence, bytes) : event(stream, sequence, bytes))
+                    ? sequence
+                    : 0;
         } catch (NumberFormatException e) {
             return 0;
         }

@@ -2,6 +2,7 @@ package dev.hawser.lab.bench;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +21,9 @@ final class Recorder {
     private static final int EXAMPLES = 10;
 
     private final List<Latencies> appends;
+    private final List<Latencies> usage;
     private final List<Latencies> reads;
+    private final Latencies deliveries = new Latencies();
     private final Latencies scans = new Latencies();
     private final Latencies refusals = new Latencies();
     private final Map<String, LongAdder> failures = new ConcurrentHashMap<>();
@@ -35,14 +38,19 @@ final class Recorder {
         this.durationNanos = durationNanos;
         long seconds = Math.ceilDiv(durationNanos, SECOND);
         appends = Stream.generate(Latencies::new).limit(seconds).toList();
+        usage = Stream.generate(Latencies::new).limit(seconds).toList();
         reads = Stream.generate(Latencies::new).limit(seconds).toList();
     }
 
     void append(long due, long now, Reply reply) {
+        append(due, now, reply, false);
+    }
+
+    void append(long due, long now, Reply reply, boolean ofUsage) {
         if (due < 0) {
             return;
         }
-        Latencies second = appends.get((int) (due / SECOND));
+        Latencies second = (ofUsage ? usage : appends).get((int) (due / SECOND));
         if (reply instanceof Reply.Failure failure) {
             count(failures, failure);
             // A conflict is the right answer, and takes as much proof as a success.
@@ -76,6 +84,17 @@ final class Recorder {
         }
     }
 
+    /** The group got an event this long after it was appended. */
+    void delivered(long now, long lagNanos) {
+        if (now - lagNanos >= 0) {
+            deliveries.answered(lagNanos);
+        }
+    }
+
+    void undelivered() {
+        deliveries.missed();
+    }
+
     /** A wrong answer counts whenever it comes, in the warm-up too. */
     synchronized void wrong(String what) {
         if (wrong++ < EXAMPLES) {
@@ -91,12 +110,14 @@ final class Recorder {
         int second = (int) Math.min(now / SECOND, appends.size());
         Latencies last = appends.get(second - 1);
         return String.format(Locale.ROOT, "%d of %d s: %,d appends/s, p99 %.1f ms, %,d failed", second, appends.size(),
-                last.answers(), last.answeredMillis(99), last.misses());
+                last.answers() + usage.get(second - 1).answers(), last.answeredMillis(99),
+                last.misses() + usage.get(second - 1).misses());
     }
 
     synchronized Measurement finish(Measurement.Run run, int part, Stalls stalls, Pacer pacer,
             Measurement.@Nullable ServerUse server, Audit.@Nullable Outcome audit) {
-        return new Measurement(run, part, appends, reads, scans, refusals, sums(failures), sums(readFailures),
+        return new Measurement(run, part, appends, usage, reads, deliveries, scans, refusals, sums(failures),
+                sums(readFailures),
                 duplicates.sum(), wrong, List.copyOf(wrongExamples),
                 Math.max(durationNanos, lastAcknowledged.get()) / 1e9, stalls.longestNanos() / 1e6, stalls.notable(),
                 pacer.longestLagNanos() / 1e6, pacer.cores(), server, audit);

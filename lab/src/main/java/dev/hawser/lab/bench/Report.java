@@ -2,6 +2,7 @@ package dev.hawser.lab.bench;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.directory.records.Outcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,13 +19,16 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         @Nullable Long handOvers,
         @Nullable Double serverCpuUsPerAppend, boolean withinLimit, Map<String, Long> refusedByCode, long duplicates,
         long reads, long readsRefused, Map<String, Long> readsRefusedByCode, long scans, Percentiles scanMs,
-        Percentiles refusalMs, List<String> wrongExamples, double generatorLagMs, double generatorCores,
+        Percentiles usageMs, Percentiles groupLagMs, Percentiles refusalMs, List<String> wrongExamples,
+        double generatorLagMs, double generatorCores,
         Measurement.Run run, @JsonInclude(JsonInclude.Include.NON_NULL) Audit.@Nullable Outcome audit,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Second> timeline) {
 
     private static final int WINDOW_SECONDS = 5;
     private static final double WINDOW_P99_LIMIT_MS = 25;
     private static final double P999_LIMIT_MS = 100;
+    private static final double USAGE_P99_LIMIT_MS = 100;
+    private static final double GROUP_LAG_LIMIT_MS = 2000;
 
     /** A request that got no answer counts as taking the whole timeout, except in {@code answeredP99}. */
     record Percentiles(double p50, double p99, double p999, double max, double worstWindowP99, double answeredP99) {
@@ -46,11 +50,14 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
     /** The requests that were due in one second. The latencies are of those that were answered. */
     record Second(int second, long appends, long appendsMissed, double appendP50Ms, double appendP99Ms,
             double appendMaxMs, long reads, long readsMissed, double readP50Ms, double readP99Ms, double readMaxMs,
+            long usage, long usageMissed, double usageP99Ms,
             @JsonInclude(JsonInclude.Include.NON_NULL) Stalls.@Nullable Stall stall) {
-        static Second of(int second, Latencies appends, Latencies reads, Stalls.@Nullable Stall stall) {
+        static Second of(int second, Latencies appends, Latencies usage, Latencies reads,
+                Stalls.@Nullable Stall stall) {
             return new Second(second, appends.answers(), appends.misses(), appends.answeredMillis(50),
                     appends.answeredMillis(99), appends.answeredMillis(100), reads.answers(), reads.misses(),
-                    reads.answeredMillis(50), reads.answeredMillis(99), reads.answeredMillis(100), stall);
+                    reads.answeredMillis(50), reads.answeredMillis(99), reads.answeredMillis(100), usage.answers(),
+                    usage.misses(), usage.answeredMillis(99), stall);
         }
     }
 
@@ -59,7 +66,8 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         Measurement.Run run = parts.getFirst().run();
         List<Latencies> appends = bySecond(parts, Measurement::appends);
         List<Latencies> reads = bySecond(parts, Measurement::reads);
-        Latencies allAppends = Latencies.sum(appends);
+        List<Latencies> usage = bySecond(parts, Measurement::usage);
+        Latencies allAppends = Latencies.sum(List.of(Latencies.sum(appends), Latencies.sum(usage)));
         Latencies allReads = Latencies.sum(reads);
         Latencies scans = Latencies.sum(parts.stream().map(Measurement::scans).toList());
         Latencies refusals = Latencies.sum(parts.stream().map(Measurement::refusals).toList());
@@ -71,6 +79,9 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         double rate = acknowledged / most(parts, Measurement::elapsedSeconds);
         Percentiles appendMs = Percentiles.of(appends, run.timeoutMs());
         Percentiles readMs = Percentiles.of(reads, run.timeoutMs());
+        Percentiles usageMs = Percentiles.of(usage, run.timeoutMs());
+        Percentiles groupLagMs = Percentiles
+                .of(List.of(Latencies.sum(parts.stream().map(Measurement::deliveries).toList())), run.timeoutMs());
         Map<String, Long> readsRefused = byCode(parts, Measurement::readFailures);
         Measurement.ServerUse server = parts.stream().map(Measurement::server).filter(Objects::nonNull).findFirst()
                 .orElse(null);
@@ -80,16 +91,20 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
                 round(most(parts, Measurement::longestStallMs)), server == null ? null : server.elections(),
                 server == null ? null : server.handOvers(),
                 server == null || acknowledged == 0 ? null : round(server.cores() * 1e6 / rate),
-                wrong == 0 && appendMs.meetsLimit() && readMs.meetsLimit(), refused,
+                wrong == 0 && appendMs.meetsLimit() && readMs.meetsLimit()
+                        && usageMs.worstWindowP99() <= USAGE_P99_LIMIT_MS && groupLagMs.max() <= GROUP_LAG_LIMIT_MS,
+                refused,
                 parts.stream().mapToLong(Measurement::duplicates).sum(), allReads.answers() + allReads.misses(),
                 total(readsRefused), readsRefused, scans.answers() + scans.misses(),
-                Percentiles.of(List.of(scans), run.timeoutMs()), Percentiles.of(List.of(refusals), 0),
+                Percentiles.of(List.of(scans), run.timeoutMs()), usageMs, groupLagMs,
+                Percentiles.of(List.of(refusals), 0),
                 parts.stream().flatMap(part -> part.wrongExamples().stream()).toList(),
                 round(most(parts, Measurement::generatorLagMs)),
                 round(parts.stream().mapToDouble(Measurement::generatorCores).sum()), run, audit(parts),
                 IntStream.range(0, withTimeline ? appends.size() : 0)
                         .mapToObj(
-                                second -> Second.of(second, appends.get(second), reads.get(second), stalls.get(second)))
+                                second -> Second.of(second, appends.get(second), usage.get(second), reads.get(second),
+                                        stalls.get(second)))
                         .toList());
     }
 

@@ -22,7 +22,9 @@ final class ReportText {
         text.lines.add(report.wrong() > 0
                 ? "The run is void: " + report.wrong() + " wrong answers."
                 : (report.withinLimit() ? "Within" : "Outside")
-                        + " the latency limit (p99 25 ms in every 5 s, p99.9 100 ms). No wrong answers.");
+                        + " the latency limit (p99 25 ms in every 5 s, p99.9 100 ms"
+                        + (report.usageMs().max() > 0 ? "; for usage, p99 100 ms" : "")
+                        + (report.groupLagMs().max() > 0 ? "; for the group, 2 s" : "") + "). No wrong answers.");
         return String.join("\n", text.lines);
     }
 
@@ -55,7 +57,9 @@ final class ReportText {
         lines.add("");
         lines.add("ms              p50       p99     p99.9       max  worst 5 s p99");
         row("append", report.appendMs());
+        row("usage", report.usageMs());
         row("read", report.readMs());
+        row("group lag", report.groupLagMs());
         row("scan", report.scanMs());
         row("refusal", report.refusalMs());
         lines.add("");

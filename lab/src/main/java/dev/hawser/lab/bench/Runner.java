@@ -1,6 +1,7 @@
 package dev.hawser.lab.bench;
 
 import dev.hawser.cli.support.CliException;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ final class Runner {
     private final Ledger ledger;
     private final Recorder recorder;
     private final Stalls stalls;
+    private @Nullable GroupLoad group;
     private long progressDue = Long.MIN_VALUE;
 
     Runner(Measurement.Run run, Part part, Streams streams, Consumer<String> progress) {
@@ -38,6 +40,11 @@ final class Runner {
         stalls = new Stalls(streams.shards().getFirst().shardCount());
     }
 
+    /** Has a group follow the run. */
+    void follow(GroupLoad.Plan plan) {
+        group = new GroupLoad(plan, streams, recorder, part.count() == 1);
+    }
+
     /**
      * @param watch null to leave the nodes' reports alone
      * @param auditor null for no audit
@@ -50,6 +57,9 @@ final class Runner {
         long warmUp = (long) (run.warmupSeconds() * 1e9);
         Pacer pacer = new Pacer(System.nanoTime() + untilStart() + warmUp);
         Traffic traffic = new Traffic(driver, streams, ledger, recorder, stalls, readBack, pacer::now);
+        if (group != null) {
+            group.start(pacer::now);
+        }
         CompletableFuture<ServerWatch.Sample> before = watch == null
                 ? null
                 : CompletableFuture.supplyAsync(watch::sample, CompletableFuture
@@ -69,6 +79,9 @@ final class Runner {
         progress.accept("waiting for the last answers");
         awaitIdle(traffic, Long.MAX_VALUE);
         traffic.settle();
+        if (group != null) {
+            group.finish(ledger, Duration.ofMillis((long) run.timeoutMs()));
+        }
         Audit.Outcome audit = auditor == null ? null : auditor.run(streams, ledger, recorder, progress);
         return recorder.finish(run, part.number(), stalls, pacer, server, audit);
     }

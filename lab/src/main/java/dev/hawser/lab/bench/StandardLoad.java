@@ -48,7 +48,16 @@ final class StandardLoad implements Workload {
 
     @Override
     public double requestsPerSecond() {
-        return options.rate * (1 + options.reads);
+        return callsPerSecond() + options.rate * options.reads * (options.mixed ? options.singleShare() : 1);
+    }
+
+    private double callsPerSecond() {
+        return options.rate * (options.singleShare() + (1 - options.singleShare()) / options.eventsPerCall());
+    }
+
+    @Override
+    public int sibling(int stream, long draw) {
+        return tenantOf(stream) * options.streams + Math.floorMod(draw, options.streams);
     }
 
     @Override
@@ -66,19 +75,28 @@ final class StandardLoad implements Workload {
 
             @Override
             public Op get() {
-                atNanos += random.nextExponential() * 1e9 / options.rate;
+                atNanos += random.nextExponential() * 1e9 / callsPerSecond();
+                if (options.singleShare() < 1
+                        && random.nextDouble() * callsPerSecond() >= options.rate * options.singleShare()) {
+                    return new Op((long) atNanos, options.mixed ? Op.Kind.USAGE : Op.Kind.BATCH, drawStream(random),
+                            options.mixed ? LoadOptions.USAGE_BYTES : options.bytes, options.eventsPerCall());
+                }
                 double kind = random.nextDouble();
                 if (kind < options.retries && appends > 0) {
                     int stream = recent[random.nextInt((int) Math.min(appends, RECENT))];
                     return new Op((long) atNanos, Op.Kind.RETRY, stream, options.bytes);
                 }
-                int found = Arrays.binarySearch(cumulative, random.nextDouble());
-                int tenant = Math.min(found < 0 ? -found - 1 : found, shares.length - 1);
-                int stream = tenant * options.streams + random.nextInt(options.streams);
+                int stream = drawStream(random);
                 recent[(int) (appends++ % RECENT)] = stream;
                 return new Op((long) atNanos, 1 - kind <= options.conditional ? Op.Kind.APPEND_IF : Op.Kind.APPEND,
                         stream, options.bytes);
             }
         };
+    }
+
+    private int drawStream(SplittableRandom random) {
+        int found = Arrays.binarySearch(cumulative, random.nextDouble());
+        int tenant = Math.min(found < 0 ? -found - 1 : found, shares.length - 1);
+        return tenant * options.streams + random.nextInt(options.streams);
     }
 }

@@ -1,8 +1,9 @@
 package dev.hawser.lab.bench;
 
 import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,16 @@ record Streams(Workload workload, List<String> tenants, List<ShardRange> shards,
         return new Request.Append(key, tenants.get(tenant(write.stream)), prefix + write.stream,
                 write.conditional ? write.floor : Request.Append.ANY_VERSION,
                 List.of(payloads.event(write.stream, write.sequence, write.bytes)));
+    }
+
+    Request.Batch batch(List<Ledger.Write> writes, boolean usage) {
+        return new Request.Batch(key, tenants.get(tenant(writes.getFirst().stream)), items(writes, usage));
+    }
+
+    private List<StreamAppend> items(List<Ledger.Write> writes, boolean usage) {
+        return writes.stream().map(write -> new StreamAppend(prefix + write.stream, List.of(usage
+                ? payloads.usage(write.stream, write.sequence, write.bytes)
+                : payloads.event(write.stream, write.sequence, write.bytes)))).toList();
     }
 
     Request.Read read(int stream, long from, int limit, boolean backward, @Nullable String token) {

@@ -4,6 +4,12 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamAppend;
+import dev.hawser.proof.Receipt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +59,7 @@ final class Traffic {
                 // A trace can begin between an append and its retry.
                 append(last == null ? ledger.begin(stream, op.bytes(), false) : last, due, last == null);
             }
+            case BATCH, USAGE -> batch(op, due);
             case READ -> readTail(stream, ledger.lastReceipt(stream), due);
             case READ_FRESH -> readTail(stream, null, due);
             case SCAN -> scan(stream, ledger.lastReceipt(stream), due);
@@ -71,34 +78,69 @@ final class Traffic {
     }
 
     private void append(Ledger.Write write, long due, boolean first) {
-        Request.Append request = streams.append(write);
-        int shard = streams.shard(write.stream, request.stream());
-        stalls.sent(shard, due);
+        send(streams.append(write), List.of(write), due, false, first);
+    }
+
+    private void batch(Op op, long due) {
+        List<Ledger.Write> writes = new ArrayList<>(op.events());
+        for (int i = 0; i < op.events(); i++) {
+            int stream = streams.workload().sibling(op.stream(), Payloads.mix(op.atNanos() + i));
+            writes.add(ledger.begin(due < 0 ? streams.forWarmUp(stream) : stream, op.bytes(), false));
+        }
+        boolean usage = op.kind() == Op.Kind.USAGE;
+        send(streams.batch(writes, usage), writes, due, usage, !usage);
+    }
+
+    /** Each write is one event, and has the append at its own place in the request. */
+    private void send(Request.Write request, List<Ledger.Write> writes, long due, boolean usage, boolean read) {
+        List<StreamAppend> appends = request.appends();
+        int[] shards = new int[writes.size()];
+        for (int i = 0; i < shards.length; i++) {
+            shards[i] = streams.shard(writes.get(i).stream, appends.get(i).stream());
+            stalls.sent(shards[i], due);
+        }
         inFlight.incrementAndGet();
         driver.send(request, reply -> {
             long now = clock.getAsLong();
-            recorder.append(due, now, reply);
-            if (reply instanceof Reply.Appended appended) {
-                stalls.ended(shard, now, true);
-                judge(write.stream, "append", ledger.acknowledged(write, appended));
-                if (first && readBack.each() > 0) {
-                    readBack(write.stream, request, appended, due, now);
+            for (int i = 0; i < shards.length; i++) {
+                Ledger.Write write = writes.get(i);
+                Reply result = reply instanceof Reply.Batch batch ? batch.results().get(i) : reply;
+                recorder.append(due, now, result, usage);
+                if (result instanceof Reply.Appended appended) {
+                    stalls.ended(shards[i], now, true);
+                    judge(write.stream, "append", ledger.acknowledged(write, appended));
+                    if (read && readBack.each() > 0) {
+                        readBack(write.stream, appends.get(i), appended, due, now);
+                    }
+                } else if (result instanceof Reply.Failure failure) {
+                    stalls.ended(shards[i], now, failure.code() == ErrorCode.VERSION_CONFLICT);
+                    judge(write.stream, "append", ledger.failed(write, failure));
                 }
-            } else if (reply instanceof Reply.Failure failure) {
-                stalls.ended(shard, now, failure.code() == ErrorCode.VERSION_CONFLICT);
-                judge(write.stream, "append", ledger.failed(write, failure));
+            }
+            if (reply instanceof Reply.Batch batch) {
+                checkOrder(writes, batch.results());
             }
             inFlight.decrementAndGet();
         });
     }
 
-    private void readBack(int stream, Request.Append append, Reply.Appended appended, long due, long sentAt) {
+    private void checkOrder(List<Ledger.Write> writes, List<Reply> results) {
+        Map<Integer, Long> lastVersions = new HashMap<>();
+        for (int i = 0; i < writes.size(); i++) {
+            long version = results.get(i) instanceof Reply.Appended appended ? appended.version() : Long.MAX_VALUE;
+            Long before = lastVersions.put(writes.get(i).stream, version);
+            if (before != null && version != Long.MAX_VALUE && version <= before) {
+                judge(writes.get(i).stream, "batch", "an append succeeded ahead of an earlier one");
+            }
+        }
+    }
+
+    private void readBack(int stream, StreamAppend append, Reply.Appended appended, long due, long sentAt) {
         RandomGenerator random = ThreadLocalRandom.current();
         for (int left = (int) (readBack.each() + random.nextDouble()); left > 0; left--) {
             boolean fresh = random.nextDouble() < readBack.fresh();
             long least = fresh ? ledger.newest(stream) : appended.version();
-            Request.Read request = new Request.Read(append.key(), append.tenant(), append.stream(), appended.version(),
-                    1,
+            Request.Read request = streams.read(stream, appended.version(), 1,
                     false, fresh ? null : appended.token());
             read(stream, request, least, due, sentAt,
                     page -> page.events().size() == 1 && page.events().getFirst().version() == appended.version()

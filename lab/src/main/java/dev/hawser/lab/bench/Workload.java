@@ -11,6 +11,11 @@ interface Workload {
 
     int tenantOf(int stream);
 
+    /** Any stream of the same tenant, for an operation that appends to several. */
+    default int sibling(int stream, long draw) {
+        return stream;
+    }
+
     long durationNanos();
 
     /** About how many requests a second it makes. */

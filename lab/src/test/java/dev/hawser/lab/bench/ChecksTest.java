@@ -10,6 +10,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.support.Json;
+import dev.hawser.client.text.JsonText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -80,6 +82,34 @@ class ChecksTest {
         assertEquals(report.acknowledged() - report.duplicates(), report.reads());
         assertTrue(report.duplicates() > 0);
         assertEquals(cluster.streams.values().stream().mapToInt(List::size).sum(), report.audit().events());
+    }
+
+    @Test
+    void theMixedLoadReadsBackOnlyItsSingleAppends() throws Exception {
+        load.mixed = true;
+        load.batch = 10;
+        Report report = run();
+        assertEquals(List.of(), report.wrongExamples());
+        assertEquals(0.25, (double) report.reads() / report.acknowledged(), 0.1);
+        assertEquals(List.of(LoadOptions.USAGE_BYTES), cluster.streams.values().stream().flatMap(List::stream)
+                .filter(event -> event.json() && JsonText.problem(event.data()) == null).map(Event::size).distinct()
+                .toList());
+    }
+
+    @Test
+    void aBatchThatIsWrittenBackwardsIsCaught() throws Exception {
+        load.batch = 10;
+        load.reads = 0;
+        FakeCluster backwards = new FakeCluster();
+        cluster.tamper = (request, honest) -> {
+            if (!(request instanceof Request.Batch batch)) {
+                return honest.get();
+            }
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            backwards.send(new Request.Batch(batch.key(), batch.tenant(), batch.appends().reversed()), reply::complete);
+            return new Reply.Batch(((Reply.Batch) reply.join()).results().reversed());
+        };
+        assertCaught("ahead of an earlier one");
     }
 
     @Test

@@ -23,6 +23,8 @@ final class FakeCluster implements Driver {
     public void send(Request request, Consumer<Reply> onReply) {
         onReply.accept(tamper.apply(request, () -> switch (request) {
             case Request.Append append -> append(append);
+            case Request.Batch batch -> new Reply.Batch(
+                    IntStream.range(0, batch.appends().size()).mapToObj(place -> append(batch.item(place))).toList());
             case Request.Read read -> read(read);
             default -> throw new IllegalArgumentException("unexpected " + request);
         }));
