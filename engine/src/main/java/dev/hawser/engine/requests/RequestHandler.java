@@ -37,8 +37,8 @@ public final class RequestHandler {
             "this node's copy of the directory may be behind");
     private static final Reply.Failure TOO_MANY_AWAITING = Reply.Failure
             .burst("too many requests wait for this node to look up their credential or tenant");
-    private static final Reply.Failure NO_ATOMIC_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
-            "an atomic append needs level 4; finish the upgrade with 'hawser cluster upgrade'");
+    private static final Reply.Failure ONE_STREAM_ONLY = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "a batch or an atomic append needs level 4; finish the upgrade with 'hawser cluster upgrade'");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
     private static final Reply.Failure NO_TIMES_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
@@ -187,8 +187,9 @@ public final class RequestHandler {
         } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Write write
                 && write.hasTimes()) {
             retryAfterDirectorySync(request, reservation, version, sync, NO_TIMES_YET, reply);
-        } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Atomic) {
-            retryAfterDirectorySync(request, reservation, version, sync, NO_ATOMIC_YET, reply);
+        } else if (directory.level() < Build.FOURTH_LEVEL
+                && (request instanceof Request.Atomic || request instanceof Request.Batch)) {
+            retryAfterDirectorySync(request, reservation, version, sync, ONE_STREAM_ONLY, reply);
         } else {
             Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version),
                     reply);
