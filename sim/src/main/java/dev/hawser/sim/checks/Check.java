@@ -31,7 +31,8 @@ public abstract class Check implements Watcher {
 
     public static void installAll(World world) {
         List.of(new OneOrder(world), new Durable(world), new OnlyProvenEntries(world), new ReadYourWrites(world),
-                new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new Freezes(world),
+                new MinorityRefuses(world), new ExactlyOnce(world), new Atomicity(world), new Isolation(world),
+                new Freezes(world),
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
                 new Landmarks(world), new BlockLandmarks(world), new WayBack(world),

@@ -13,6 +13,7 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Transfers;
 import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
@@ -44,11 +45,7 @@ final class ExactlyOnce extends Check {
     ExactlyOnce(World world) {
         super(world, "P6 exactly once");
         history.directory().topology().shards().boxed().flatMap(shard -> history.log(shard).stream()).forEach(fact -> {
-            if (fact.entry.body() instanceof EventBatch restored) {
-                UnsequencedAppend append = restored.unsequenced();
-                append.events()
-                        .forEach(event -> committed.put(List.of(append.tenant(), append.stream(), event.id()), fact));
-            }
+            fact.entry.events().forEach(restored -> committed.put(key(restored), fact));
         });
     }
 
@@ -61,18 +58,21 @@ final class ExactlyOnce extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.body() instanceof EventBatch eventBatch) {
+        for (StoredEvent event : fact.entry.events()) {
+            History.Fact first = committed.put(key(event), fact);
+            require(first == null, () -> fact + " repeats " + first);
+        }
+        if (fact.entry.body() instanceof EventBatch eventBatch && !Transfers.isTransfer(fact.entry)) {
             UnsequencedAppend unsequenced = eventBatch.unsequenced();
-            for (Event event : unsequenced.events()) {
-                History.Fact first = committed.put(List.of(unsequenced.tenant(), unsequenced.stream(), event.id()),
-                        fact);
-                require(first == null, () -> fact + " repeats " + first);
-            }
             require(fact.entry.shard() == DIRECTORY || byLastEvent
                     .getOrDefault(unsequenced.events().getLast(), List.of())
                     .stream().anyMatch(append -> wrote.getOrDefault(append, true) && mayWrite(append, eventBatch)),
                     () -> fact + " is not what any append had left to write there");
         }
+    }
+
+    private static List<String> key(StoredEvent stored) {
+        return List.of(stored.tenant(), stored.stream(), stored.event().id());
     }
 
     private boolean mayWrite(Request.Append append, EventBatch eventBatch) {
@@ -105,7 +105,13 @@ final class ExactlyOnce extends Check {
         requireDue(call, appended, judge(append, Long.MAX_VALUE), Due.DUPLICATE);
         Event last = append.events().getLast();
         History.Fact fact = committed.get(List.of(append.tenant(), append.stream(), last.id()));
-        if (fact == null || !(fact.entry.body() instanceof EventBatch eventBatch)
+        EventBatch eventBatch = fact == null
+                ? null
+                : fact.entry.body().sections().stream()
+                        .filter(section -> section.unsequenced().stream().equals(append.stream())
+                                && section.lastVersion() >= appended.version())
+                        .findFirst().orElse(null);
+        if (fact == null || eventBatch == null
                 || !fact.equals(entryOf(appended.token(), append.tenant()))
                 || appended.version() != eventBatch.firstVersion()
                         + bare(eventBatch.unsequenced().events()).indexOf(last.withMetadata(null))) {

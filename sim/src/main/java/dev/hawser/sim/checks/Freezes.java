@@ -23,7 +23,7 @@ final class Freezes extends Check {
 
     @Override
     public void asked(Call call) {
-        Tenant known = call.request instanceof Request.Append append
+        Tenant known = call.request instanceof Request.Write append
                 ? call.boot.engine().directory().tenant(append.tenant())
                 : null;
         if (known != null && known.frozen()) {
@@ -34,14 +34,12 @@ final class Freezes extends Check {
     @Override
     @SuppressWarnings("ReferenceEquality") // A tenant is replaced when it changes, even if it then changes back.
     public void answered(Call call, Reply reply) {
-        if (!(call.request instanceof Request.Append append)) {
-            return;
-        }
         Tenant before = frozen.remove(call);
-        if (reply instanceof Reply.Appended appended && appended.written() > 0) {
-            require(before == null || before != call.boot.engine().directory().tenant(append.tenant()),
+        if ((reply instanceof Reply.Appended || reply instanceof Reply.Atomic) && !reply.duplicate()) {
+            require(before == null || before != call.boot.engine().directory().tenant(before.name()),
                     () -> call + " is written for a frozen tenant");
-        } else if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FROZEN) {
+        } else if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FROZEN
+                && call.request instanceof Request.Append append) {
             long committed = call.committedBefore(tenant(append.tenant()).shards().shardOf(append.stream()));
             Set<String> stored = history.stream(append.tenant(), append.stream()).stream()
                     .filter(event -> event.index() <= committed).map(event -> event.event().id())

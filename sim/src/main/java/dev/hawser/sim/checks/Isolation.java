@@ -68,7 +68,7 @@ final class Isolation extends Check {
     @Override
     public void answered(Call call, Reply reply) {
         String tenant = switch (call.request) {
-            case Request.Append append -> append.tenant();
+            case Request.Write write -> write.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
             case Request.OfShard ofShard -> ofShard.tenant();
@@ -117,7 +117,10 @@ final class Isolation extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventBatch eventBatch) {
+        if (fact.entry.shard() == DIRECTORY) {
+            return;
+        }
+        for (EventBatch eventBatch : fact.entry.body().sections()) {
             Tenant tenant = tenant(eventBatch.unsequenced().tenant());
             require(tenant.id().equals(eventBatch.owner())
                     && tenant.shards().shardOf(eventBatch.unsequenced().stream()) == fact.entry.shard(),

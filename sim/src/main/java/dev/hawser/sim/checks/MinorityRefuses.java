@@ -6,8 +6,9 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.consensus.Replica;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -34,34 +35,40 @@ final class MinorityRefuses extends Check {
 
     @Override
     public void asked(Call call) {
-        if (call.request instanceof Request.Append append) {
-            count(call.boot, append.events(), 1);
-        }
+        count(call.boot, events(call.request), 1);
     }
 
     @Override
     public void made(History.Fact fact) {
-        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventBatch eventBatch) {
-            require(count(fact.maker, eventBatch.unsequenced().events(), -1),
+        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventsBody) {
+            require(count(fact.maker, fact.entry.events().stream().map(StoredEvent::event).toList(), -1),
                     () -> fact + " is written after it was refused");
         }
     }
 
     @Override
     public void answered(Call call, Reply reply) {
-        if (!(call.request instanceof Request.Append append)) {
+        List<Event> events = events(call.request);
+        if (events.isEmpty()) {
             return;
         }
         if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
             world.reach(Landmark.OUTCOME_UNKNOWN, call.boot);
         } else if (reply instanceof Reply.Failure failure) {
-            require(count(call.boot, append.events(), -1), () -> call + " was written, and gives " + failure.code());
+            require(count(call.boot, events, -1), () -> call + " was written, and gives " + failure.code());
             if (isCutOff(call)) {
                 world.reach(Landmark.MINORITY_REFUSED, call.boot);
             }
-        } else if (reply instanceof Reply.Appended appended && !appended.duplicate()) {
+        } else if (!reply.duplicate()) {
             require(!isCutOff(call), () -> call + " succeeds on the minority side");
         }
+    }
+
+    /** Those of a request that makes at most one entry. */
+    private static List<Event> events(Request request) {
+        return request instanceof Request.Write write && !(write instanceof Request.Batch)
+                ? write.appends().stream().flatMap(part -> part.events().stream()).toList()
+                : List.of();
     }
 
     private boolean count(Boot boot, List<Event> events, int change) {

@@ -1,10 +1,8 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,9 +104,12 @@ public final class OneHistory extends Check {
             return;
         }
         Fact tip = tip(floor.entry.shard());
-        if (call.request instanceof Request.Append append && reply instanceof Reply.Appended appended) {
+        String written = reply instanceof Reply.Appended one
+                ? one.token()
+                : reply instanceof Reply.Atomic all ? all.token() : null;
+        if (call.request instanceof Request.Write append && written != null) {
             Token token = Objects
-                    .requireNonNull(Token.decode(appended.token(), world.cluster(), tenant(append.tenant()).id()));
+                    .requireNonNull(Token.decode(written, world.cluster(), tenant(append.tenant()).id()));
             require(holds(tip, history.fact(token.position().hash())),
                     () -> call + " is acknowledged in another history");
         } else if (call.request instanceof Request.Read read && reply instanceof Reply.Page page) {
@@ -132,10 +132,8 @@ public final class OneHistory extends Check {
 
     private static List<String> ids(Fact last, String stream) {
         return backFrom(last).reversed().stream()
-                .flatMap(fact -> fact.entry.body() instanceof EventBatch batch
-                        && batch.unsequenced().stream().equals(stream)
-                                ? batch.unsequenced().events().stream().map(Event::id)
-                                : Stream.empty())
+                .flatMap(fact -> fact.entry.events().stream()).filter(stored -> stored.stream().equals(stream))
+                .map(stored -> stored.event().id())
                 .toList();
     }
 

@@ -2,8 +2,8 @@ package dev.hawser.sim.checks;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 
+import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
@@ -56,9 +56,8 @@ final class OneOrder extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.body() instanceof EventBatch eventBatch) {
-            require(history.stream(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream())
-                    .size() == eventBatch.lastVersion(),
+        for (StoredEvent event : fact.entry.events()) {
+            require(history.stream(event.tenant(), event.stream()).lastIndexOf(event) + 1 == event.version(),
                     () -> fact + " leaves a gap in its stream, or repeats a version");
         }
     }

@@ -12,6 +12,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Call;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** P4: every answer about a stream is the committed log, no older than the token or, without one, than the request. */
 final class ReadYourWrites extends Check {
@@ -101,7 +101,7 @@ final class ReadYourWrites extends Check {
         Map<String, Long> listed = new LinkedHashMap<>();
         page.streams().forEach(head -> listed.put(head.name(), head.version()));
         List<String> names = history.log(asked.shard()).stream().map(fact -> fact.entry.body())
-                .flatMap(body -> body instanceof EventBatch batch ? Stream.of(batch.unsequenced()) : Stream.empty())
+                .flatMap(body -> body.sections().stream()).map(EventBatch::unsequenced)
                 .filter(append -> append.tenant().equals(asked.tenant())).map(UnsequencedAppend::stream)
                 .filter(name -> name.startsWith(asked.prefix()) && name.compareTo(asked.after()) > 0
                         && !name.startsWith(Limits.RESERVED_PREFIX)
@@ -141,7 +141,7 @@ final class ReadYourWrites extends Check {
                 () -> call + " goes through " + page.through());
         boolean isPrefix = page.more() || (feed.waitMillis() > 0 && !page.events().isEmpty());
         require(isPrefix || LongStream.range(page.through(), call.committedBefore(feed.shard()))
-                .noneMatch(before -> log.get((int) before).entry.body() instanceof EventBatch),
+                .noneMatch(before -> log.get((int) before).entry.body() instanceof EventsBody),
                 () -> call + " ends at " + page.through() + ", before a committed append");
         List<StoredEvent> expected = LongStream.range(feed.after(), page.through()).boxed()
                 .flatMap(before -> log.get(before.intValue()).entry.events().stream())

@@ -17,6 +17,7 @@ import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Invocation;
 import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Transfers;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.Words;
@@ -162,7 +163,7 @@ public final class Workload implements Watcher {
     private void addTenant() {
         if (!stopped) {
             String name = "customer-" + ++tenants;
-            operator.createTenant(name, 1 + dice.nextInt(world.shape.shards()),
+            operator.createKeyedTenant(name, 1 + dice.nextInt(world.shape.shards()),
                     key -> accounts.add(new Account(name, key)));
         }
     }
@@ -259,9 +260,10 @@ public final class Workload implements Watcher {
     private void call(Program program) {
         if (!accounts.isEmpty()) {
             Account account = dice.pick(accounts);
-            program.application.call(switch (dice.nextInt(5)) {
+            program.application.call(switch (dice.nextInt(6)) {
                 case 0, 1 -> append(account, dice.oneIn(4));
                 case 2, 3 -> read(account, dice.oneIn(3));
+                case 4 -> new Transfers(world, "c" + ++events + "t").next(account.key, account.tenant);
                 default -> new Request.Feed(account.key, account.tenant, null,
                         dice.pick(Objects.requireNonNull(world.history.directory().tenant(account.tenant)).shards()
                                 .shards()),

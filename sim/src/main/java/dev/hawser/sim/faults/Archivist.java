@@ -10,7 +10,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
@@ -81,7 +81,7 @@ public final class Archivist {
     /** Asks every node, since one that has been deposed must not say that it is done. */
     private List<CompletableFuture<Void>> flush(int shard) {
         List<History.Fact> log = world.history.log(shard);
-        int last = IntStream.range(0, log.size()).filter(at -> log.get(at).entry.body() instanceof EventBatch).max()
+        int last = IntStream.range(0, log.size()).filter(at -> log.get(at).entry.body() instanceof EventsBody).max()
                 .orElse(-1) + 1;
         int at = Shards.ordinal(shard);
         return world.network.running().stream().map(Boot::engine).map(engine -> engine.archiveFlush(shard)

@@ -16,6 +16,7 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Transfers;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
 import java.time.Instant;
@@ -36,6 +37,7 @@ public final class Clients implements Watcher {
         final String tenant;
         final List<String> tokens = new ArrayList<>();
         final List<Request.Append> appends = new ArrayList<>();
+        final List<Request.Atomic> transfers = new ArrayList<>();
         final Map<String, Long> versions = new HashMap<>();
         String key;
 
@@ -51,6 +53,7 @@ public final class Clients implements Watcher {
     private final List<Account> accounts = new ArrayList<>();
     private final List<Account> revoked = new ArrayList<>();
     private final int largestEvent;
+    private final Transfers transfers;
     private int tenants;
     private int events;
     private boolean stopped;
@@ -59,6 +62,7 @@ public final class Clients implements Watcher {
         this.world = world;
         this.operator = operator;
         dice = world.dice;
+        transfers = new Transfers(world, "t");
         // Large events are slow to simulate, and the only way to make a catch-up take several messages.
         largestEvent = dice.oneIn(40) ? 250_000 : 2000;
         world.watch(this);
@@ -66,7 +70,7 @@ public final class Clients implements Watcher {
 
     public void addTenant() {
         String name = "tenant-" + ++tenants;
-        operator.createTenant(name, 1 + dice.nextInt(world.shape.shards()),
+        operator.createKeyedTenant(name, 1 + dice.nextInt(world.shape.shards()),
                 key -> accounts.add(new Account(name, key)));
     }
 
@@ -125,6 +129,26 @@ public final class Clients implements Watcher {
             Account account = !revoked.isEmpty() && dice.oneIn(8) ? dice.pick(revoked) : dice.pick(accounts);
             Request request = nextRequest(account);
             send(account, request, first != null ? first : anyNode(), 1);
+            if (dice.oneIn(4)) {
+                transfer(account);
+            }
+        }
+    }
+
+    /** Sends a few transfers at once, most of them straight to their leader. Some repeat an earlier one, whole or in part. */
+    private void transfer(Account account) {
+        for (int left = dice.among(1, 2, 3); left > 0; left--) {
+            Request.Atomic transfer = account.transfers.isEmpty() || !dice.oneIn(3)
+                    ? transfers.next(account.key, account.tenant)
+                    : dice.oneIn(2) ? account.transfers.getLast() : dice.pick(account.transfers);
+            if (dice.oneIn(4)) {
+                transfer = transfers.overlapping(transfer,
+                        account.appends.isEmpty() ? null : account.appends.getLast());
+            }
+            account.transfers.add(transfer);
+            int shard = range(account.tenant).shardOf(transfer.stream());
+            send(account, transfer, world.network.running().stream().filter(boot -> boot.leads(shard) && !dice.oneIn(8))
+                    .findFirst().orElseGet(this::anyNode), 1);
         }
     }
 
@@ -297,7 +321,7 @@ public final class Clients implements Watcher {
             return;
         }
         Call call = world.call(boot, request, reply -> onReply(account, request, reply, attempt));
-        if (request instanceof Request.Append && attempt < MAX_ATTEMPTS) {
+        if (request instanceof Request.Write && attempt < MAX_ATTEMPTS) {
             // A client that tires of waiting sends the same append elsewhere, while the first may still commit.
             world.scheduler.after(dice.spread(20 * MILLI, SECOND), () -> {
                 if (call.reply() == null && !stopped) {
@@ -319,6 +343,9 @@ public final class Clients implements Watcher {
             if (appended.version() == appended.written() && !stopped) {
                 send(account, listing(account, append.stream()), anyNode(), MAX_ATTEMPTS);
             }
+        } else if (reply instanceof Reply.Atomic done && request instanceof Request.Atomic transfer && !stopped) {
+            send(account, read(account.key, account, dice.pick(transfer.appends()).stream(), done.token()), anyNode(),
+                    MAX_ATTEMPTS);
         } else if (reply instanceof Reply.Failure failure) {
             if (failure.code() == ErrorCode.VERSION_CONFLICT && request instanceof Request.Append append) {
                 account.versions.put(append.stream(), failure.version());

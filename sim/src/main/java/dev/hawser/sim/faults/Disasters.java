@@ -12,7 +12,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.restore.Cut;
@@ -215,7 +215,7 @@ public final class Disasters {
 
     private static @Nullable Fact lastEvent(Fact last) {
         return OneHistory.backFrom(last).stream()
-                .filter(fact -> fact.entry.body() instanceof EventBatch).findFirst().orElse(null);
+                .filter(fact -> fact.entry.body() instanceof EventsBody).findFirst().orElse(null);
     }
 
     private void strike() {

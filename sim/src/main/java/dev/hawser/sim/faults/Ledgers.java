@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.sim.checks.OneHistory;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -19,9 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A tenant with one stream on each shard, for {@link Disasters}. It writes and reads at any node, and keeps some old cursors. */
+/** A tenant with two streams on each shard, for {@link Disasters}. It writes and reads at any node, and keeps some old cursors. */
 final class Ledgers {
     private static final String TENANT = "ledgers";
     private static final int MOST_CURSORS = 32;
@@ -52,8 +54,11 @@ final class Ledgers {
         int shard = dice.nextInt(world.shape.shards());
         for (Boot boot : List.copyOf(world.network.running())) {
             if (boot.leads(shard)) {
-                world.call(boot, new Request.Append(key, TENANT, stream(shard), Request.Append.ANY_VERSION,
-                        List.of(Event.binary("e" + ++events, "", new byte[200]))), _ -> {});
+                List<Event> event = List.of(Event.binary("e" + ++events, "", new byte[200]));
+                world.call(boot, events % 3 == 0
+                        ? new Request.Atomic(key, TENANT,
+                                streams(shard).limit(2).map(name -> new StreamAppend(name, event)).toList().reversed())
+                        : new Request.Append(key, TENANT, stream(shard), Request.Append.ANY_VERSION, event), _ -> {});
             }
             if (dice.oneIn(8)) {
                 world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null),
@@ -63,10 +68,13 @@ final class Ledgers {
     }
 
     private String stream(int shard) {
+        return streams(shard).findFirst().orElseThrow();
+    }
+
+    private Stream<String> streams(int shard) {
         ShardRange range = Objects.requireNonNull(world.history.directory().tenant(TENANT)).shards();
         return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "ledger-" + i)
-                .filter(name -> range.shardOf(name) == shard)
-                .findFirst().orElseThrow();
+                .filter(name -> range.shardOf(name) == shard);
     }
 
     /** Tries every old cursor, and takes a new one on each shard. The cluster must serve. */

@@ -94,6 +94,12 @@ public final class Operator {
                 outcome -> then.accept(key.text(outcome.index())));
     }
 
+    /** With a key delimiter, if the cluster's level allows one. */
+    public void createKeyedTenant(String name, int width, Consumer<String> withKey) {
+        String delimiter = world.history.directory().level() >= Build.FOURTH_LEVEL ? "/" : "";
+        issueCredential(List.of(new Change.CreateTenant(name, Id128.random(dice), width, 0, delimiter)), name, withKey);
+    }
+
     public void createTenant(String name, int width, Consumer<String> withKey) {
         issueCredential(List.of(new Change.CreateTenant(name, Id128.random(dice), width, 0)), name, withKey);
     }

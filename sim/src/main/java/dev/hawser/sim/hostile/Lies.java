@@ -4,11 +4,15 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SaltedEvent;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sections;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.wire.WireReader;
@@ -50,6 +54,24 @@ public final class Lies {
     /** An entry's fields. Its hash is worked out from them. */
     public record EntryFields(int shard, long term, long index, Hash previous, Body body) {}
 
+    /** The fields of an entry's sections, which share one time and tenant. */
+    public record SectionsFields(long timeMillis, Id128 tenantId, String tenant, boolean atomic,
+            List<SectionFields> sections) {
+        static SectionsFields of(Sections body) {
+            return new SectionsFields(body.timeMillis(), body.owner(),
+                    body.sections().getFirst().unsequenced().tenant(), body.atomic(),
+                    body.sections().stream().map(each -> new SectionFields(each.firstVersion(),
+                            each.unsequenced().stream(), each.unsequenced().salted())).toList());
+        }
+
+        Sections body() {
+            return new Sections(atomic, sections.stream().map(each -> new EventBatch(each.firstVersion, timeMillis,
+                    new UnsequencedAppend(BatchFormat.V2, tenantId, tenant, each.stream, each.salted))).toList());
+        }
+    }
+
+    public record SectionFields(long firstVersion, String stream, List<SaltedEvent> salted) {}
+
     /** A block's fields. Its bytes and its root are worked out from them. */
     public record BlockFields(List<Entry> entries) {}
 
@@ -85,6 +107,8 @@ public final class Lies {
                     new RunFields(run.shard(), run.end().term(), run.firstIndex(), run.entries().previous(0),
                             run.batch().entries().stream().map(Entry::body).toList(), run.seal()),
                     changed -> rebuild.apply(run((RunFields) changed)), lies);
+            case Sections sections -> collect(field, SectionsFields.of(sections),
+                    changed -> rebuild.apply(((SectionsFields) changed).body()), lies);
             case List<?> items -> collectItems(field, items, rebuild, lies);
             case Record _,UnsequencedAppend _ when !(value instanceof Hash || value instanceof Id128) -> {
                 Anatomy anatomy = ANATOMIES.computeIfAbsent(value.getClass(), Lies::anatomy);

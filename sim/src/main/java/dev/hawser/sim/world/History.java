@@ -14,7 +14,6 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.restore.Restored;
 import java.util.ArrayList;
@@ -110,6 +109,7 @@ public final class History {
     /** The shard that a request is for, or null if it names none. */
     public @Nullable Integer shardOf(Request request) {
         return switch (request) {
+            case Request.Atomic atomic -> shardOf(atomic.tenant(), atomic.stream());
             case Request.Append append -> shardOf(append.tenant(), append.stream());
             case Request.Read read -> shardOf(read.tenant(), read.stream());
             case Request.Feed feed -> feed.shard();
@@ -208,13 +208,8 @@ public final class History {
     }
 
     private void addEvents(Fact fact) {
-        if (fact.entry.body() instanceof EventBatch eventBatch) {
-            List<StoredEvent> events = streams.computeIfAbsent(
-                    List.of(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream()),
-                    _ -> new ArrayList<>());
-            for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-                events.add(eventBatch.stored(version, fact.entry.index()));
-            }
+        for (StoredEvent event : fact.entry.events()) {
+            streams.computeIfAbsent(List.of(event.tenant(), event.stream()), _ -> new ArrayList<>()).add(event);
         }
     }
 

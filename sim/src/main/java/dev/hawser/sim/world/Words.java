@@ -101,6 +101,8 @@ public final class Words {
         return switch (request) {
             case Request.Append r -> "append " + r.tenant() + "/" + r.stream() + " " + ids(r.events())
                     + (r.expectedVersion() < 0 ? "" : " expecting " + r.expectedVersion());
+            case Request.Atomic r -> "atomic " + r.tenant() + " " + r.appends().stream()
+                    .map(part -> part.stream() + " at " + part.expectedVersion() + " " + ids(part.events())).toList();
             case Request.Read r -> (r.token() == null ? "fresh read " : "token read ") + r.tenant() + "/" + r.stream();
             case Request.Usage r -> "usage " + r.tenant() + " s" + r.shard();
             case Request.Streams r -> "list " + r.tenant() + " s" + r.shard();

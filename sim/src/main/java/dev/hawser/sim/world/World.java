@@ -161,7 +161,7 @@ public final class World {
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
-                .open(request instanceof Request.Append append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
+                .open(request instanceof Request.Write append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
         boolean excused = history.mayBeMisled(boot, request);
         boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));

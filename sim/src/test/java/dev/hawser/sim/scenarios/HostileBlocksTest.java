@@ -4,6 +4,7 @@ import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hawser.api.ShardRange;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
@@ -12,7 +13,9 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sections;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.wire.WireReader;
@@ -21,13 +24,15 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block's entries meet every check that an append's do, and each is refused by itself. */
 class HostileBlocksTest {
-    private static SealedBatch after(Stage s, LogPosition end, EventBatch body) {
+    private static SealedBatch after(Stage s, LogPosition end, EventsBody body) {
         return s.forger.batch(s.a.signer(), 0, end.term(), end, body);
     }
 
@@ -94,6 +99,35 @@ class HostileBlocksTest {
             assertRejected(s, Rejection.BROKEN_CHAIN,
                     block(s, after(s, new LogPosition(end.term(), end.index(), Hash.ZERO), ours)));
         });
+    }
+
+    @Test
+    void aLaterSectionOfAnotherShardOrWithAWrongVersion() {
+        Stage.play(5, 2, s -> {
+            s.operator.createTenant("wide", 2, _ -> {});
+            s.settle();
+            ShardRange range = s.world.history.directory().tenant("wide").shards();
+            IntFunction<EventBatch> on = shard -> s.forger.eventBatch("wide",
+                    IntStream.range(0, 99).mapToObj(n -> "s" + n)
+                            .filter(name -> range.shardOf(name) == shard).findFirst().orElseThrow());
+            EventBatch ours = on.apply(0);
+
+            assertRejectedInEveryForm(s, Rejection.WRONG_SHARD, List.of(ours, on.apply(1)));
+            assertRejectedInEveryForm(s, Rejection.MALFORMED,
+                    List.of(ours, new EventBatch(WireReader.MAX_NUMBER - 1, 0, ours.unsequenced())));
+            assertRejectedInEveryForm(s, Rejection.MALFORMED, List.of(ours, new EventBatch(0, 0, ours.unsequenced())));
+            assertRejectedInEveryForm(s, Rejection.MALFORMED, List.of(ours));
+            assertRejectedInEveryForm(s, Rejection.MALFORMED, Collections.nCopies(101, ours));
+        });
+    }
+
+    private static void assertRejectedInEveryForm(Stage s, Rejection reason, List<EventBatch> sections) {
+        LogPosition end = s.last(s.b);
+        Sections body = new Sections(true, sections);
+        assertRejected(s, reason, block(s, after(s, end, body)));
+        assertRejected(s, reason, new Message.Append(0, end.term(), List.of(after(s, end, body))));
+        assertRejected(s, reason, new Message.Copy(0, end.term(),
+                s.forger.run(s.a.signer(), 0, end.term(), end, List.of(body, sections.getFirst()))));
     }
 
     @Test
