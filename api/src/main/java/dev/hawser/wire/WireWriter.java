@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the one encoding used on the wire, on disk and under hashes. Fixed-width numbers are big-endian. */
@@ -16,6 +17,7 @@ public final class WireWriter {
 
     private byte[] buffer;
     private int size;
+    private @Nullable Consumer<WireWriter> drain;
 
     public WireWriter() {
         this(256);
@@ -23,6 +25,13 @@ public final class WireWriter {
 
     public WireWriter(int capacity) {
         buffer = new byte[capacity];
+    }
+
+    /** Encodes in little memory: {@code drain} is given the writer with each piece in turn. Not for {@link #beginSized}. */
+    public static void inPieces(Consumer<WireWriter> content, Consumer<WireWriter> drain) {
+        WireWriter out = new WireWriter(8192);
+        out.drain = drain;
+        content.andThen(drain).accept(out);
     }
 
     public WireWriter u8(int value) {
@@ -136,6 +145,16 @@ public final class WireWriter {
     }
 
     private void reserve(int bytes) {
+        if (size + bytes > buffer.length) {
+            makeRoom(bytes);
+        }
+    }
+
+    private void makeRoom(int bytes) {
+        if (drain != null) {
+            drain.accept(this);
+            size = 0;
+        }
         if (size + bytes > buffer.length) {
             buffer = Arrays.copyOf(buffer, Math.max(size + bytes, buffer.length * 2));
         }

@@ -40,9 +40,7 @@ import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,7 +73,7 @@ public final class Directory implements Membership {
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
     /** Of each entry applied, by index. */
-    private final List<LogPosition> positions = Collections.synchronizedList(new ArrayList<>());
+    private final Positions positions = new Positions();
     /** The index of the last entry that had records. */
     private long recordsAt;
     private boolean baseIsDue;
@@ -124,8 +122,10 @@ public final class Directory implements Membership {
 
     private void load(WireReader in) {
         WireReader.require(Hash.read(in).equals(cluster()), "it is another cluster's");
-        positions.addAll(in.list(Integer.MAX_VALUE, LogPosition::read));
-        position = positions.getLast();
+        for (int left = in.smallNumber(); left > 0; left--) {
+            position = LogPosition.read(in);
+            positions.add(position);
+        }
         WireReader.require(!hasReachedPin() || pinned.equals(position(pinned.index())), "it is of another history");
         recordsAt = version();
         IntStream.range(0, changedAt.length()).forEach(shard -> changedAt.set(shard, in.number()));
@@ -379,7 +379,7 @@ public final class Directory implements Membership {
 
     /** Every order so far, oldest first. */
     public List<Outcome> audit() {
-        return stateMachine.outcomes.values();
+        return stateMachine.outcomes.all();
     }
 
     /** Every node and credential that an order has added, oldest first. */

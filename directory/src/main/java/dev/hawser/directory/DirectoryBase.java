@@ -6,6 +6,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -41,9 +42,13 @@ public final class DirectoryBase {
 
     /** Takes long, and is safe on any thread. The bytes end with the digest of those before. */
     public byte[] encode() {
-        WireWriter out = new WireWriter().number(FORMAT);
-        state.accept(out);
-        return Sha256.of(Sha256.scratch(), out.array(), 0, out.size()).write(out).toBytes();
+        // It is measured first: a buffer that doubled would take three times the base's size of the heap.
+        Consumer<WireWriter> content = to -> state.accept(to.number(FORMAT));
+        AtomicInteger bytes = new AtomicInteger(DIGEST_BYTES);
+        WireWriter.inPieces(content, piece -> bytes.addAndGet(piece.size()));
+        WireWriter out = new WireWriter(bytes.get());
+        WireWriter.inPieces(content, piece -> out.raw(piece.array(), 0, piece.size()));
+        return Sha256.of(Sha256.scratch(), out.array(), 0, out.size()).write(out).array();
     }
 
     /** Throws {@link dev.hawser.wire.MalformedException} unless the bytes have the digest that they end with. */

@@ -5,7 +5,7 @@ import static dev.hawser.directory.records.CommandRefusedException.require;
 import dev.hawser.directory.accounts.Accounts;
 import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grants;
-import dev.hawser.directory.accounts.KeyedTable;
+import dev.hawser.directory.accounts.Outcomes;
 import dev.hawser.directory.accounts.Provisioners;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Access;
@@ -29,7 +29,6 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -53,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryStateMachine {
     final Accounts accounts;
     final Authenticator authenticator;
-    final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
+    final Outcomes outcomes = new Outcomes();
     final Grants grants = new Grants();
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
@@ -111,7 +110,7 @@ final class DirectoryStateMachine {
             leaderZones.write(small);
         }
         List<Era> restores = eras.all();
-        List<Outcome> audit = outcomes.snapshot();
+        List<Outcome> audit = outcomes.all();
         return Stream.<Consumer<WireWriter>>of(
                 out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
@@ -128,7 +127,9 @@ final class DirectoryStateMachine {
         archive = in.optional(ArchiveLocation::read);
         leaderZones = level >= Build.FOURTH_LEVEL ? LeaderZones.read(in) : LeaderZones.NONE;
         eras = new Eras(in.list(Integer.MAX_VALUE, Era::read));
-        in.list(Integer.MAX_VALUE, Outcome::read).forEach(outcomes::put);
+        for (int left = in.smallNumber(); left > 0; left--) {
+            outcomes.add(Outcome.read(in));
+        }
         topology = Topology.read(in);
         accounts.load(in);
         grants.load(in);
@@ -184,7 +185,7 @@ final class DirectoryStateMachine {
                 SignedCommand command = order.command();
                 boolean expired = ordersExpire && command.hasExpired(timeMillis);
                 // A provisioner does not get to date its own orders.
-                outcomes.put(new Outcome(command.id(), index, order.actor(level),
+                outcomes.add(new Outcome(command.id(), index, order.actor(level),
                         order.byProvisioner() || expired ? timeMillis : command.timeMillis(), order.authority(),
                         command.summary(), accounts.nextShard(),
                         expired ? Outcome.EXPIRED : carryOut(order, proofs, index)));

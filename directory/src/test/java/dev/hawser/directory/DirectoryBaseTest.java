@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.ids.Id128;
@@ -85,5 +87,30 @@ class DirectoryBaseTest {
                 restarted.isPast(new Delta(old.entries(), new Checkpoint(proof.body(), proof.seals().subList(0, 2)))));
         assertFalse(restarted.isPast(
                 new Delta(old.entries(), new Checkpoint(proof.body(), cluster.log.get(8).checkpoint().seals()))));
+    }
+
+    /** Nodes of two releases must agree on a base. The digest is that of the code which kept outcomes as objects. */
+    @Test
+    void manyOrdersKeepTheirOutcomesAndTheBaseItsBytes() {
+        TestCluster large = new TestCluster(5, 5, 128);
+        large.raise(Build.THIRD_LEVEL);
+        List<SignedCommand> orders = IntStream.range(0, 700).mapToObj(n -> large.command(List.of(
+                new Change.CreateTenant("t" + n % 690, Id128.random(large.random), 1, 0),
+                new Change.IssueCredential(
+                        Credential.of(large.newKey().hash(), Access.READ_WRITE, List.of("t" + n % 690), "")))))
+                .toList();
+        orders.forEach(order -> large.commit(large.sign(order, 0)));
+        large.run(new Change.AddNode(TestCluster.spec(6, "z1")));
+        byte[] base = large.directory.base().encode();
+
+        assertEquals("589549bbcda39857f50c94474a8137ee4358d61f5950ba85720309e63e3dcb6c",
+                DirectoryBase.digest(base).toString());
+        Directory restarted = large.start(base);
+        assertEquals(large.directory.audit(), restarted.audit());
+        assertEquals(large.directory.grants(), restarted.grants());
+        for (int n = 0; n < orders.size(); n++) {
+            assertEquals(orders.get(n).summary(), restarted.outcome(orders.get(n).id()).summary());
+            assertEquals(n >= 690, restarted.outcome(orders.get(n).id()).refusal() != null);
+        }
     }
 }

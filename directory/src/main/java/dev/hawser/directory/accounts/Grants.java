@@ -4,57 +4,46 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Every {@link Grant}, at eight bytes for each credential of a bulk order. One thread adds; any thread reads. */
+/** Every {@link Grant}. One thread adds; any thread reads. */
 public final class Grants {
-    private record OfOrder(long index, int[] nodes, long[] credentials) {
-        Grant grant(int place) {
-            return place < nodes.length
-                    ? new Grant(index, nodes[place], 0)
-                    : new Grant(index, 0, credentials[place - nodes.length]);
-        }
-    }
-
-    /** By the number of grants before them. */
-    private final NavigableMap<Integer, OfOrder> orders = new ConcurrentSkipListMap<>();
-    private final AtomicInteger size = new AtomicInteger();
+    /** A grant's index, node and credential. */
+    private final WordRows grants = new WordRows(3);
+    /** For each order that gave any, how many grants came before it, and how many through it. */
+    private final WordRows orders = new WordRows(2);
 
     public void add(long index, List<Change> applied) {
-        int[] nodes = applied.stream().flatMap(Grants::nodesAdded).mapToInt(NodeSpec::id).toArray();
-        long[] credentials = applied.stream().filter(Change.IssueCredential.class::isInstance)
-                .mapToLong(change -> ((Change.IssueCredential) change).credential().id()).toArray();
-        add(new OfOrder(index, nodes, credentials));
+        add(index, applied.stream().flatMap(Grants::nodesAdded).map(NodeSpec::id).toList(),
+                applied.stream().filter(Change.IssueCredential.class::isInstance)
+                        .map(change -> ((Change.IssueCredential) change).credential().id()).toList());
     }
 
-    private void add(OfOrder order) {
-        int count = order.nodes.length + order.credentials.length;
-        if (count > 0) {
-            orders.put(size.get(), order);
-            size.addAndGet(count);
+    private void add(long index, List<Integer> nodes, List<Long> credentials) {
+        int before = grants.size();
+        nodes.forEach(node -> grants.add(index, node, 0));
+        credentials.forEach(credential -> grants.add(index, 0, credential));
+        if (grants.size() > before) {
+            orders.add(before, grants.size());
         }
     }
 
     /** Returns a writer of these as they are now, for a base. */
     public Consumer<WireWriter> capture() {
-        int count = size.get();
-        return out -> out.list(List.copyOf(orders.headMap(count).values()),
-                (order, to) -> to.number(order.index).numbers(Arrays.stream(order.nodes).boxed().toList())
-                        .list(Arrays.stream(order.credentials).boxed().toList(), (id, w) -> w.i64(id)));
+        List<Grant> all = all();
+        List<List<Grant>> byOrder = new ListView<>(orders.size(),
+                order -> all.subList((int) orders.get(order, 0), (int) orders.get(order, 1)));
+        return out -> out.list(byOrder, (given, to) -> to.number(given.getFirst().index())
+                .numbers(given.stream().map(Grant::node).filter(node -> node != 0).toList())
+                .list(given.stream().filter(grant -> grant.node() == 0).toList(),
+                        (grant, w) -> w.i64(grant.credential())));
     }
 
     public void load(WireReader in) {
         for (int left = in.smallNumber(); left > 0; left--) {
-            add(new OfOrder(in.number(), in.numbers(Integer.MAX_VALUE).stream().mapToInt(node -> node).toArray(),
-                    in.list(Integer.MAX_VALUE, WireReader::i64).stream().mapToLong(id -> id).toArray()));
+            add(in.number(), in.numbers(Integer.MAX_VALUE), in.list(Integer.MAX_VALUE, WireReader::i64));
         }
     }
 
@@ -67,9 +56,7 @@ public final class Grants {
     }
 
     public List<Grant> all() {
-        return new ListView<>(size.get(), place -> {
-            Map.Entry<Integer, OfOrder> order = Objects.requireNonNull(orders.floorEntry(place));
-            return order.getValue().grant(place - order.getKey());
-        });
+        return new ListView<>(grants.size(),
+                place -> new Grant(grants.get(place, 0), (int) grants.get(place, 1), grants.get(place, 2)));
     }
 }

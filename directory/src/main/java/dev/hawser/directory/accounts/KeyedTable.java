@@ -103,7 +103,7 @@ public final class KeyedTable<K, V> {
         }
     }
 
-    private int hash(K key) {
+    static int hash(Object key) {
         // Names such as t1, t2, t3 have consecutive hash codes; the multiplication spreads them.
         return (int) ((key.hashCode() * 0x9E3779B97F4A7C15L) >>> 33);
     }

@@ -1,19 +1,18 @@
 package dev.hawser.engine.directory;
 
+import dev.hawser.directory.accounts.WordRows;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  * recognised by its hashes. The next start checks it like any other note.
  */
 final class NoteRepairs {
-    private record Stored(long first, LogPosition last, Hash checkpoint) {}
+    /** A delta's first and last index, and a digest of its checkpoint, which names its last entry. */
+    private record Stored(long first, long last, Id128 checkpoint) {}
 
     private final Loop loop;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
-    /** The notes that hold a part of the directory, by number. */
-    private final Map<Integer, Stored> stored = new HashMap<>();
+    /** By note, a {@link Stored}, or zeros if it holds no part of the directory. */
+    private final WordRows stored = new WordRows(4);
     private @Nullable Stored oldest;
     private final NavigableSet<Integer> lost = new TreeSet<>();
     private long turnedAt;
@@ -47,15 +47,15 @@ final class NoteRepairs {
 
     void stored(int note, Delta delta) {
         Stored described = describe(delta);
-        stored.put(note, described);
+        stored.set(note, described.first, described.last, described.checkpoint.high(), described.checkpoint.low());
         oldest = oldest == null && described.first == 1 ? described : oldest;
     }
 
     private static Stored describe(Delta delta) {
         WireWriter checkpoint = new WireWriter();
         delta.checkpoint().write(checkpoint);
-        return new Stored(delta.entries().getFirst().index(), delta.entries().getLast().position(),
-                Sha256.of(checkpoint));
+        return new Stored(delta.entries().getFirst().index(), delta.entries().getLast().index(),
+                Id128.of(Sha256.of(checkpoint)));
     }
 
     void tick() {
@@ -81,7 +81,10 @@ final class NoteRepairs {
 
     /** A note that advanced nothing only keeps the later ones' numbers, so a copy of the oldest will do. */
     private @Nullable Stored wanted(int note) {
-        return stored.getOrDefault(note, oldest);
+        return note >= stored.size() || stored.get(note, 0) == 0
+                ? oldest
+                : new Stored(stored.get(note, 0), stored.get(note, 1),
+                        new Id128(stored.get(note, 2), stored.get(note, 3)));
     }
 
     void offer(List<Delta> deltas) {
@@ -115,7 +118,7 @@ final class NoteRepairs {
             }
             LogPosition end = delta.checkpoint().body().position();
             if (!chain.isEmpty() && chain.size() <= Delta.MAX_ENTRIES && chain.getLast().position().equals(end)
-                    && end.index() >= wanted.last.index() && end.equals(loop.directory.position(end.index()))) {
+                    && end.index() >= wanted.last && end.equals(loop.directory.position(end.index()))) {
                 return new Delta(chain, delta.checkpoint());
             }
         }

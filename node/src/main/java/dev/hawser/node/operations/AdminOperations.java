@@ -68,8 +68,8 @@ import java.util.stream.Stream;
 public final class AdminOperations {
     private static final int READMIT_BYTES = 1024;
     /** About what a node keeps for a tenant or a credential, and for an order. */
-    private static final long ACCOUNT_HEAP_BYTES = 300;
-    private static final long ORDER_HEAP_BYTES = 600;
+    private static final long ACCOUNT_HEAP_BYTES = 200;
+    private static final long ORDER_HEAP_BYTES = 180;
     /** A page of the directory's entries, which can end with the largest. */
     private static final int EXPOSURES_BYTES = 4 << 20;
     private static final long LONGEST_PAUSE_MILLIS = 512;
