@@ -92,9 +92,11 @@ public final class WireReader {
         return raw(smallNumber());
     }
 
-    /** Passes over what {@link #bytes()} would return. */
-    public void skipBytes() {
-        skip(smallNumber());
+    /** Passes over what {@link #bytes()} would return. Returns how many there were. */
+    public int skipBytes() {
+        int length = smallNumber();
+        skip(length);
+        return length;
     }
 
     /** Refuses what {@link #string} refuses, and makes no string if the text is ASCII. */

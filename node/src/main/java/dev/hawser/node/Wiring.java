@@ -214,6 +214,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public void offloadLookup(Runnable task) {
+        parts.threads().lookups().execute(task);
+    }
+
+    @Override
     public void offload(Payer payer, Runnable task) {
         parts.threads().bulk(payer).execute(task);
     }

@@ -5,7 +5,6 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -41,7 +40,9 @@ public interface Store extends StoreReads, AutoCloseable {
     record Span(long first, long last) {}
 
     /** A stream's newest committed version, and the index of its entry. Both are 0 for an empty stream. */
-    record Head(long version, long index) {}
+    record Head(long version, long index) {
+        public static final Head NONE = new Head(0, 0);
+    }
 
     /**
      * The replicas found at start, by shard; call it once. If the log was damaged, each hard state has lost data, and stays so
@@ -158,8 +159,17 @@ public interface Store extends StoreReads, AutoCloseable {
      */
     StoreReads inMemory();
 
-    /** The index of the committed entry that holds an event id, or 0. An id that is new costs no disk read. */
+    /** The index of the committed entry that holds an event id, or 0. It reads that entry, as {@link #entry} does. */
     long findEvent(int shard, Id128 eventKey);
+
+    /** As {@link #head}, by the halves of the key, but a head that is not after this index may be given as none. It throws {@link NotInMemoryException} instead of waiting for the disk. */
+    Head headInMemory(int shard, long keyHigh, long keyLow, long after);
+
+    /**
+     * Whether memory alone shows that no committed entry after an index has the event id with this key. If not, which is rare
+     * for a new id, ask {@link #findEvent}. Trimmed entries do not count.
+     */
+    boolean lacksEvent(int shard, long keyHigh, long keyLow, long after);
 
     /**
      * The first names of a tenant's committed streams whose UTF-8 bytes are at least {@code from}, in that order. It reads
@@ -168,15 +178,7 @@ public interface Store extends StoreReads, AutoCloseable {
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit);
 
     /** A tenant's part of the committed entries in a range, leaving out any that are trimmed. May wait for the disk. */
-    default Usage usage(int shard, Id128 tenant, long after, long through) {
-        Usage usage = Usage.NONE;
-        for (long index = after + 1; index <= through; index++) {
-            Slot slot = slot(shard, index);
-            EntryView entry = slot != null && slot.owner() == tenant.high() ? view(shard, index) : null;
-            usage = entry == null ? usage : usage.plus(Usage.of(entry, tenant));
-        }
-        return usage;
-    }
+    Usage usage(int shard, Id128 tenant, long after, long through);
 
     /** False for a while after an upgrade, when {@link #streams} would leave some out. Any thread may ask. */
     boolean listsAllStreams();

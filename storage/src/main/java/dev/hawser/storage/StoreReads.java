@@ -13,7 +13,7 @@ public interface StoreReads {
     /** From committed entries only. */
     Store.Head head(int shard, Id128 streamKey);
 
-    /** The index of the committed entry that holds a version of a stream, or 0. */
+    /** The index of the committed entry that holds a version of a stream, or 0. It reads that entry, as {@link #view} does. */
     long findVersion(int shard, Id128 streamKey, long version);
 
     /** As {@link Store#entry}, but not decoded. It is valid only until this thread next reads an entry. */

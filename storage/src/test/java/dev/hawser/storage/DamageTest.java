@@ -271,7 +271,8 @@ class DamageTest {
     }
 
     @Test
-    void aFlippedBitAnywhereInAnIndexFileIsMendedUnderARunningStore() {
+    void aFlippedBitAnywhereInAnIndexFileIsMendedUnderARunningStore() throws IOException {
+        node.start(); // Until its background task runs, it has no copies of the filters.
         String name = node.files("index-").stream()
                 .max(Comparator.comparingInt(file -> node.disk.contents(file).length)).orElseThrow();
         byte[] sound = node.disk.contents(name);
@@ -309,6 +310,9 @@ class DamageTest {
             assertEquals(entry.index(),
                     node.store.findEvent(0, ((EventBatch) entry.body()).unsequenced().eventKeys().getFirst()));
         }
+        assertEquals(log.size(), node.store.head(0, Batches.streamKey("s")).version());
+        assertEquals(log.size(), node.store.usage(0, Batches.TENANT, 0, log.size()).events());
+        assertEquals(List.of("s"), node.store.streams(0, Batches.TENANT, new byte[0], 2));
     }
 
     @Test

@@ -54,7 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class FileStoreTest {
     private static final StoreSettings SMALL = new StoreSettings(64 << 10, 16 << 10, 64 << 10, 256 << 10, 128, 3,
-            1 << 20, 1 << 20, 256 << 10, 2, 4);
+            1 << 20, 1 << 20, 256 << 10, 2, 4, Long.SIZE);
 
     @TempDir
     Path folder;

@@ -22,7 +22,7 @@ class IndexPaceTest {
         SteppedStore node = new SteppedStore(1);
         node.settings = new StoreSettings(1 << 20, 1 << 16, 1 << 16, 1 << 22, MEMTABLE_EVENTS, MERGE_WIDTH, 1 << 30,
                 1 << 14,
-                1 << 14, 600, 4);
+                1 << 14, 600, 4, Long.SIZE);
         node.start();
         Runnable[] resume = {() -> {}};
         node.store.paceWith((urgency, step, next) -> {
@@ -56,7 +56,7 @@ class IndexPaceTest {
             allBlockingSteps += blockingSteps;
         }
         assertTrue(allBlockingSteps > 0);
-        assertEquals(3, node.files("index-").size(), "one merged file, and two after it");
+        assertEquals(3 + 6, node.files("index-").size(), "one merged file of keys, two after it, and six of positions");
         assertEquals(1, node.store.findVersion(0, Batches.streamKey("s"), 1));
     }
 }

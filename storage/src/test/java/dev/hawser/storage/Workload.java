@@ -164,7 +164,9 @@ final class Workload {
 
     private void commit(Model.Shard shard) {
         long index = random.nextBoolean() ? shard.last().index() : randomBatchEnd(shard);
-        if (index > shard.committed()) {
+        // A dead process reads no spilled run back.
+        if (index > shard.committed()
+                && (node.disk.isMounted() || node.store.committableNow(shard.number(), index) == index)) {
             while (index % 2 == 0 && node.store.committableNow(shard.number(), index) < index) {
                 node.store.readBack(shard.number()).run();
             }

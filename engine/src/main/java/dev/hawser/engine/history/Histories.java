@@ -41,6 +41,8 @@ public final class Histories {
 
     /** Never waits for the archive, and throws {@link NeedsArchiveException} instead. */
     public final History local;
+    /** The same for the lookups of an append on a thread that must not wait for the disk. */
+    public final History inMemory;
     public final ArchiveHealth health;
     final Loop loop;
     private final Waits deadlines;
@@ -61,6 +63,7 @@ public final class Histories {
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
         filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
         local = new History(this, null);
+        inMemory = new History(this, null, false);
         deadlines = new Waits(loop);
         formerRestsUntil = loop.now();
     }

@@ -14,6 +14,7 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
+import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoredBase;
@@ -47,10 +48,17 @@ public final class History implements StoreReads {
     private final Trims trims;
     /** Null if it may not fetch. */
     private final @Nullable ArchiveWait wait;
+    /** If not, the lookups of an append throw {@link NotInMemoryException} instead. */
+    private final boolean readsDisk;
     private final long began;
     private @Nullable ArchivedLog lastRead;
 
     History(Histories shared, @Nullable ArchiveWait wait) {
+        this(shared, wait, true);
+    }
+
+    History(Histories shared, @Nullable ArchiveWait wait, boolean readsDisk) {
+        this.readsDisk = readsDisk;
         this.shared = shared;
         this.wait = wait;
         began = shared.loop.platform.nanos();
@@ -166,6 +174,27 @@ public final class History implements StoreReads {
         return stored == null || head == null ? index : findArchived(stored, streamKey, head, eventKey, id);
     }
 
+    /** The stream's version, or perhaps 0 if it has gained no entry after this index. */
+    public long versionAfter(int shard, Id128 streamKey, long index) {
+        long version = (readsDisk
+                ? store.head(shard, streamKey)
+                : store.headInMemory(shard, streamKey.high(), streamKey.low(), index)).version();
+        StoredBase stored = version == 0 ? trims.base(shard) : null;
+        StreamHead archived = stored == null || stored.trimmed().index() <= index
+                ? null
+                : archivedHead(stored, streamKey);
+        return archived == null ? version : archived.version();
+    }
+
+    private boolean isStoredAfter(int shard, Id128 eventKey, long index) {
+        if (store.lacksEvent(shard, eventKey.high(), eventKey.low(), index)) {
+            return false;
+        } else if (!readsDisk) {
+            throw new NotInMemoryException();
+        }
+        return store.findEvent(shard, eventKey) != 0;
+    }
+
     /**
      * Whether a committed entry has one of the append's ids.
      *
@@ -174,7 +203,7 @@ public final class History implements StoreReads {
     public boolean holdsAnyOf(int shard, UnsequencedAppend append, long cleared) {
         List<Id128> keys = append.eventKeys();
         for (int i = 0; i < keys.size(); i++) {
-            if (store.findEvent(shard, keys.get(i)) != 0) {
+            if (isStoredAfter(shard, keys.get(i), cleared)) {
                 return true;
             }
         }

@@ -41,6 +41,11 @@ public interface Platform {
     /** Runs a task that may wait for the disk, away from the event loop. {@code bulk} tasks must not delay others. */
     void offload(boolean bulk, Runnable task);
 
+    /** Runs an append's lookup that must wait for the disk. A server runs many at once. */
+    default void offloadLookup(Runnable task) {
+        offload(false, task);
+    }
+
     /** Runs a bulk task that a client has asked for. A server lets payers take turns. */
     default void offload(Payer payer, Runnable task) {
         offload(true, task);

@@ -5,6 +5,7 @@ import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.NotInMemoryException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +17,24 @@ import org.jspecify.annotations.Nullable;
  */
 record AppendLookup(long committed, long version, boolean repeats) {
 
-    /** {@code earlier} is an outdated lookup of the same events. What it found of the ids still holds. */
+    /** {@code earlier} is an outdated lookup of the same events. Only entries since then are searched. */
     static AppendLookup of(History history, HostedShard shard, UnsequencedAppend unsequenced,
             @Nullable AppendLookup earlier) {
         long committed = shard.committed();
-        long version = history.head(shard.id, unsequenced.streamKey()).version();
+        long known = earlier == null ? 0 : earlier.committed;
+        long version = Math.max(earlier == null ? 0 : earlier.version,
+                history.versionAfter(shard.id, unsequenced.streamKey(), known));
         // Ids are each stream's own, so a stream without events has none.
         boolean repeats = (earlier != null && earlier.repeats)
-                || (version > 0 && history.holdsAnyOf(shard.id, unsequenced, earlier == null ? 0 : earlier.committed));
+                || (version > 0 && history.holdsAnyOf(shard.id, unsequenced, known));
         return new AppendLookup(committed, version, repeats);
     }
 
-    /** From any thread. Damage, and what needs the archive, are left for the loop to find. */
+    /** From any thread. Damage, and what needs the disk or the archive, are left for the loop to find. */
     static @Nullable AppendLookup ahead(History history, HostedShard shard, UnsequencedAppend unsequenced) {
         try {
             return of(history, shard, unsequenced, null);
-        } catch (DamagedException | NeedsArchiveException e) {
+        } catch (DamagedException | NeedsArchiveException | NotInMemoryException e) {
             return null;
         }
     }

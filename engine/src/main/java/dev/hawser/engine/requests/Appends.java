@@ -25,10 +25,12 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.NotInMemoryException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class Appends implements HostedShard.Listener {
     /** Bounds what a catch-up message must be able to hold. The queue keeps tenants' appends within it. */
     private static final long WINDOW_BYTES = 6 << 20;
+    private static final Reply.Failure SLOW_DISK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "the leader could not read its index in time");
 
     private final class Turn implements FairQueue.Waiter {
         private final PendingWrite append;
@@ -157,27 +161,31 @@ public final class Appends implements HostedShard.Listener {
         return frozen;
     }
 
-    /** Returns false if that takes the archive, in which case the append comes back once it is done. */
+    /** Returns false if that takes the disk or the archive, in which case the append comes back once it is done. */
     private boolean isLookedUp(PendingAppend append) {
         try {
             lookup(append);
             return true;
-        } catch (NeedsArchiveException older) {
-            lookUpInArchive(append);
+        } catch (NeedsArchiveException | NotInMemoryException why) {
+            lookUpElsewhere(append, why);
             return false;
         }
     }
 
-    void lookUpInArchive(PendingWrite append) {
-        if (loop.now() - append.deadline > 0) {
-            append.answer(Histories.ARCHIVE_FAILED);
-            return;
-        }
-        Pages.serveFromArchive(shard, set, append, history -> {
+    void lookUpElsewhere(PendingWrite append, RuntimeException why) {
+        Function<History, @Nullable Reply> lookUp = history -> {
             append.lookUp(history, shard);
             loop.post(() -> submit(append));
             return null;
-        });
+        };
+        boolean isLocal = why instanceof NotInMemoryException;
+        if (loop.now() - append.deadline > 0) {
+            append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_FAILED);
+        } else if (isLocal) {
+            loop.platform.offloadLookup(() -> Pages.serve(shard, set, append, lookUp));
+        } else {
+            Pages.serveFromArchive(shard, set, append, lookUp);
+        }
     }
 
     /** Applies the rules that depend on what the stream holds. */
@@ -222,7 +230,7 @@ public final class Appends implements HostedShard.Listener {
     AppendLookup current(@Nullable AppendLookup lookup, UnsequencedAppend unsequenced) {
         return lookup != null && stillHold(lookup, unsequenced)
                 ? lookup
-                : AppendLookup.of(set.histories.local, shard, unsequenced, lookup);
+                : AppendLookup.of(set.histories.inMemory, shard, unsequenced, lookup);
     }
 
     private boolean stillHold(AppendLookup lookup, UnsequencedAppend unsequenced) {

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.NotInMemoryException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -45,8 +46,8 @@ final class AtomicAppends {
     void decide(PendingAtomic atomic) {
         try {
             atomic.parts.forEach(part -> part.lookup = appends.current(part.lookup, part.events));
-        } catch (NeedsArchiveException older) {
-            appends.lookUpInArchive(atomic);
+        } catch (NeedsArchiveException | NotInMemoryException why) {
+            appends.lookUpElsewhere(atomic, why);
             return;
         }
         if (!isRepeat(atomic) && !appends.isFrozen(atomic)) {

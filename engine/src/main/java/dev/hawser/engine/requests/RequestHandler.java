@@ -312,7 +312,7 @@ public final class RequestHandler {
 
     private void start(HostedShard shard, PendingWrite pending) {
         try {
-            pending.lookAhead(shards.histories().local, shard);
+            pending.lookAhead(shards.histories().inMemory, shard);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return;

@@ -28,6 +28,8 @@ public final class NodeThreads implements AutoCloseable {
     private static final int ROOMY_CORES = 8;
     /** They mostly wait: a read of S3 takes 100 to 200 ms. */
     private static final int ARCHIVE_READERS = 16;
+    /** So do these, each for one small read of the disk. */
+    private static final int LOOKUP_THREADS = 16;
     /** More than a node's jobs that can run at once, so that none waits for another's call to the store. */
     private static final int ARCHIVE_WORKERS = 20;
     private static final int ARCHIVE_READS_EACH = 1024;
@@ -40,6 +42,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService housekeeping;
     private final ExecutorService reads;
     private final Executor groupedReads;
+    private final ExecutorService lookups = pool("hawser-lookup", LOOKUP_THREADS);
     private final ExecutorService bulk;
     private final FairExecutor bulkInTurns;
     private final ExecutorService archiveWork;
@@ -131,6 +134,10 @@ public final class NodeThreads implements AutoCloseable {
         return isBulk ? bulk : groupedReads;
     }
 
+    public Executor lookups() {
+        return lookups;
+    }
+
     /** For bulk work that a caller has asked for. Payers take turns. */
     public Executor bulk(Payer payer) {
         return task -> bulkInTurns.execute(payer, task);
@@ -171,7 +178,7 @@ public final class NodeThreads implements AutoCloseable {
         closed = true;
         // A store that hangs must not keep the node from stopping.
         Stream.of(archiveWork, archiveReads).forEach(ExecutorService::shutdownNow);
-        Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
+        Stream.of(logWriters, housekeeping, reads, lookups, bulk, keys).forEach(ExecutorService::close);
         Stream.of(engines, network, links, heartbeats).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);

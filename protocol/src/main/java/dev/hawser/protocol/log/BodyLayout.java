@@ -28,7 +28,8 @@ public final class BodyLayout {
     private static final int STREAM_END = 2;
     private static final int HEADER_END = 3;
     private static final int END_EVENT = 4;
-    private static final int SECTION_WORDS = 5;
+    private static final int DATA_BYTES = 5;
+    private static final int SECTION_WORDS = 6;
 
     // The offsets that are kept for each event.
     private static final int SALT = 0;
@@ -124,6 +125,7 @@ public final class BodyLayout {
         if (endMark > marks.length) {
             marks = Arrays.copyOf(marks, Math.max(endMark, 2 * marks.length));
         }
+        long dataBytes = 0;
         boolean v2 = format == BatchFormat.V2;
         for (int mark = events * MARKS; mark < endMark; mark += MARKS) {
             marks[mark + SALT] = v2 ? in.position() : word(sections, STREAM_END);
@@ -133,9 +135,9 @@ public final class BodyLayout {
             marks[mark + ID_END] = in.position();
             in.skipString(); // the type
             int flags = EventEncoding.readFlags(in);
-            in.skipBytes(); // the data
+            dataBytes += in.skipBytes();
             if (v2) {
-                in.skipBytes(); // the metadata
+                dataBytes += in.skipBytes(); // the metadata
             }
             marks[mark + TIME] = in.position();
             if ((flags & EventEncoding.TIMED) != 0) {
@@ -148,6 +150,7 @@ public final class BodyLayout {
         }
         events += size;
         end = in.position();
+        words[sections * SECTION_WORDS + DATA_BYTES] = dataBytes;
         words[sections++ * SECTION_WORDS + END_EVENT] = events;
     }
 
@@ -211,6 +214,24 @@ public final class BodyLayout {
     /** Where the stream's name is, with its length. */
     public int streamAt(int section) {
         return word(section, STREAM);
+    }
+
+    /** Where the name's own bytes begin. */
+    public int streamTextAt(byte[] bytes, int section) {
+        int at = streamAt(section);
+        while (bytes[at] < 0) {
+            at++;
+        }
+        return at + 1;
+    }
+
+    public int streamEnd(int section) {
+        return word(section, STREAM_END);
+    }
+
+    /** The sum of its events' {@link Event#size()}. */
+    public int dataBytes(int section) {
+        return word(section, DATA_BYTES);
     }
 
     /** Where the section's first event is. */

@@ -94,6 +94,27 @@ public final class EntryView {
         return -1;
     }
 
+    public boolean hasVersion(Id128 streamKey, long version) {
+        for (int section = 0; section < streams.length; section++) {
+            if (has(section, version) && layout.streamKey(bytes, section).equals(streamKey)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hasEvent(Id128 eventKey) {
+        for (int section = 0; section < streams.length; section++) {
+            Id128 streamKey = layout.streamKey(bytes, section);
+            for (int event = layout.firstEvent(section); event < layout.endEvent(section); event++) {
+                if (layout.eventKey(bytes, streamKey, event).equals(eventKey)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** As {@link Body#weight()}. */
     public int weight() {
         return layout.weight();

@@ -9,6 +9,8 @@ import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Pacer;
@@ -349,6 +351,29 @@ public final class WatchedStore implements Store {
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
         return store.findVersion(shard, streamKey, version);
+    }
+
+    @Override
+    public Head headInMemory(int shard, long keyHigh, long keyLow, long after) {
+        if (readsFail) {
+            throw new InjectedError();
+        }
+        return store.headInMemory(shard, keyHigh, keyLow, after);
+    }
+
+    @Override
+    public boolean lacksEvent(int shard, long keyHigh, long keyLow, long after) {
+        return store.lacksEvent(shard, keyHigh, keyLow, after);
+    }
+
+    @Override
+    public long skipTo(int shard, Sought sought, long from) {
+        return store.skipTo(shard, sought, from);
+    }
+
+    @Override
+    public Usage usage(int shard, Id128 tenant, long after, long through) {
+        return store.usage(shard, tenant, after, through);
     }
 
     @Override

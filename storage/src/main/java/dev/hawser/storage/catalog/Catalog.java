@@ -3,6 +3,7 @@ package dev.hawser.storage.catalog;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.index.Backlog;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.LiveRows;
 import dev.hawser.wire.WireReader;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas and notes that the log holds. New writes and replayed ones change it through the same methods. */
@@ -28,8 +29,8 @@ public final class Catalog {
         }
 
         /** Spares all but what had been dropped or trimmed by then. */
-        LiveRows liveRows() {
-            LiveRows live = new LiveRows(nextIncarnation);
+        LiveRows liveRows(Backlog backlog) {
+            LiveRows live = new LiveRows(nextIncarnation, backlog);
             replicas.forEach(
                     replica -> live.add(replica.incarnation(), replica.start().trimmed(), replica.start().address()));
             return live;
@@ -41,18 +42,10 @@ public final class Catalog {
         }
 
         /** {@code earlier} says that a release before streams' names and trimming wrote it. */
-        static Image read(WireReader in, boolean earlier) {
+        static Image read(WireReader in, boolean earlier, Function<WireReader, BatchSummary> batches) {
             return new Image(in.number(), in.smallNumber(),
-                    in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier)),
+                    in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier, batches)),
                     in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in, earlier));
-        }
-
-        /** Makes each uncommitted run's summary again, given its shard. */
-        public Image withBatches(BiFunction<Integer, BatchSummary, BatchSummary> remade) {
-            return new Image(address, nextIncarnation,
-                    replicas.stream().map(replica -> replica.withBatches(batch -> remade.apply(replica.shard(), batch)))
-                            .toList(),
-                    directoryRecords, garbageEstimator);
         }
     }
 

@@ -3,12 +3,13 @@ package dev.hawser.storage.catalog;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.Backlog;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
+import dev.hawser.storage.index.IndexBackfill;
 import dev.hawser.storage.index.IndexFiles;
 import dev.hawser.storage.index.LiveRows;
 import dev.hawser.storage.index.Memtable;
-import dev.hawser.storage.index.NameBackfill;
 import dev.hawser.storage.index.TableLayout;
 import dev.hawser.storage.log.LogFiles;
 import java.io.IOException;
@@ -32,31 +33,30 @@ public final class Indexer {
     private Catalog.@Nullable Image covered;
     private boolean manifestIsStale;
     private List<TableLayout> manifestTables = List.of();
-    private LiveRows liveRows = new LiveRows(0);
+    private LiveRows liveRows = new LiveRows(0, Backlog.NONE);
     private volatile long manifestAddress;
     private volatile boolean writing;
-    /** Null once the index has every stream's name. */
-    private volatile @Nullable NameBackfill backfill;
+    /** Null once the index has no backlog. */
+    private @Nullable IndexBackfill backfill;
 
     public Indexer(Disk disk, LogFiles log, DiskState state, StoreSettings settings) {
         this.disk = disk;
         this.log = log;
         memtableRows = settings.memtableEvents();
-        index = new Index(memtableRows);
+        index = new Index(log.identity().secret(), settings);
         files = new IndexFiles(disk, state, index, log.identity().secret(), settings);
     }
 
     public void load(Manifest manifest, long checkBytes) throws IOException {
-        files.load(manifest.tables(), checkBytes);
+        files.load(manifest.tables(), manifest.backlog(), checkBytes);
         covered = manifest.catalog();
-        Long namesFrom = manifest.namesFrom();
-        backfill = namesFrom == null ? null : new NameBackfill(index, files, namesFrom, memtableRows);
+        backfill = manifest.backlog().ranges().isEmpty() ? null : new IndexBackfill(index, files, memtableRows);
         adopt(manifest);
     }
 
     private void adopt(Manifest manifest) {
         manifestTables = manifest.tables();
-        liveRows = manifest.catalog().liveRows();
+        liveRows = manifest.catalog().liveRows(manifest.backlog());
         manifestAddress = manifest.catalog().address();
     }
 
@@ -82,9 +82,8 @@ public final class Indexer {
     /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
     public boolean persistStep(long synced) throws IOException {
         if (manifestIsStale && covered != null) {
-            NameBackfill naming = backfill;
             Manifest manifest = new Manifest(covered, files.layouts(), log.inventory(covered.address()),
-                    naming == null ? null : naming.resumeAt());
+                    index.backlog());
             manifest.save(disk, log.identity());
             manifestIsStale = false;
             adopt(manifest);
@@ -117,18 +116,19 @@ public final class Indexer {
         return true;
     }
 
-    public boolean hasAllNames() {
-        return backfill == null;
+    /** Returns whether it did anything. */
+    public boolean filterStep() {
+        return files.stepFilters();
     }
 
     /** Returns whether it did anything. */
-    public boolean nameStep(NameBackfill.FirstAppends firstAppends) throws IOException {
-        NameBackfill naming = backfill;
-        if (naming != null && naming.step(firstAppends)) {
-            backfill = naming.isDone() ? null : naming;
+    public boolean backfillStep(IndexBackfill.Reader entries) throws IOException {
+        IndexBackfill work = backfill;
+        if (work != null && work.step(entries)) {
+            backfill = index.backlog().ranges().isEmpty() ? null : work;
             manifestIsStale = true;
         }
-        return naming != null;
+        return work != null;
     }
 
     /** Whether a memtable's file is yet to be begun, or has fallen behind the rows that are added. From any thread. */

@@ -3,7 +3,8 @@ package dev.hawser.storage.catalog;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.WholeFiles;
-import dev.hawser.storage.index.NameBackfill;
+import dev.hawser.storage.index.Backlog;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.TableLayout;
 import dev.hawser.storage.log.FolderIdentity;
 import dev.hawser.storage.log.Segment;
@@ -12,19 +13,19 @@ import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a restart begins: the catalog at one address, the index files that cover all that was committed by then, and
  * the segments that existed. It is derived, so a damaged one counts as none.
- *
- * @param namesFrom where the {@link NameBackfill} goes on, or null if the index has every stream's name
  */
 public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Segment> segments,
-        @Nullable Long namesFrom) {
+        Backlog backlog) {
     public static final String FILE = "snapshot";
     /** Of the snapshot and the index files. With one that is not here, they are rebuilt. */
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
+    private static final int FORMAT_WITHOUT_TENANTS = 4;
     private static final int FORMAT_WITHOUT_NAMES = 2;
 
     void save(Disk disk, FolderIdentity identity) throws IOException {
@@ -32,12 +33,14 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
         catalog.write(out);
         out.list(tables, TableLayout::write).list(segments,
                 (segment, to) -> to.number(segment.base()).number(segment.compactions()).number(segment.fileBytes()));
-        out.optional(namesFrom, (from, to) -> to.i64(from));
+        backlog.write(out);
         out.i64(Checksums.crc(ByteBuffer.wrap(out.array()), 0, out.size()));
         WholeFiles.replace(disk, FILE, out.toBytes());
     }
 
-    public static @Nullable Manifest load(Disk disk, FolderIdentity identity) throws IOException {
+    /** {@code readBack} makes the summary of an earlier release's uncommitted run from its spilled form. */
+    public static @Nullable Manifest load(Disk disk, FolderIdentity identity, UnaryOperator<BatchSummary> readBack)
+            throws IOException {
         if (!disk.list().contains(FILE)) {
             return null;
         }
@@ -54,12 +57,23 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
             return null;
         }
         return switch (in.u8()) {
-            case FORMAT -> new Manifest(Catalog.Image.read(in, false), in.list(Integer.MAX_VALUE, TableLayout::read),
-                    readSegments(in), in.optional(WireReader::i64));
-            case FORMAT_WITHOUT_NAMES -> new Manifest(Catalog.Image.read(in, true),
-                    in.list(Integer.MAX_VALUE, TableLayout::readWithoutNames), readSegments(in), NameBackfill.START);
+            case FORMAT -> new Manifest(Catalog.Image.read(in, false, BatchSummary::read),
+                    in.list(Integer.MAX_VALUE, TableLayout::read),
+                    readSegments(in), Backlog.read(in));
+            case FORMAT_WITHOUT_TENANTS -> readOld(in, true, readBack);
+            case FORMAT_WITHOUT_NAMES -> readOld(in, false, readBack);
             default -> null;
         };
+    }
+
+    private static Manifest readOld(WireReader in, boolean withNames, UnaryOperator<BatchSummary> readBack) {
+        Catalog.Image catalog = Catalog.Image.read(in, !withNames,
+                from -> BatchSummary.readOld(from, withNames, readBack));
+        List<Backlog.Range> indexed = catalog.replicas().stream().map(replica -> new Backlog.Range(replica.shard(),
+                replica.incarnation(), replica.start().trimmed() + 1, replica.committed().index())).toList();
+        return new Manifest(catalog,
+                in.list(Integer.MAX_VALUE, withNames ? TableLayout::readOld : TableLayout::readWithoutNames),
+                readSegments(in), Backlog.of(indexed, !withNames || in.optional(WireReader::i64) != null));
     }
 
     private static List<Segment> readSegments(WireReader in) {

@@ -29,6 +29,6 @@ public final class RunMemory {
     }
 
     private static long bytes(BatchSummary batch) {
-        return batch.isSpilled() ? 0 : ((long) batch.words().length + batch.names().length) * Long.BYTES;
+        return batch.isSpilled() ? 0 : (long) batch.words().length * Long.BYTES;
     }
 }

@@ -3,7 +3,6 @@ package dev.hawser.storage.catalog;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.HardState;
@@ -16,7 +15,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
@@ -32,10 +31,6 @@ public final class StoredReplica {
         void write(WireWriter out) {
             batch.write(out);
             out.number(firstSample).number(endSample);
-        }
-
-        static Pending read(WireReader in, boolean earlier) {
-            return new Pending(BatchSummary.read(in, !earlier), in.smallNumber(), in.smallNumber());
         }
     }
 
@@ -66,15 +61,12 @@ public final class StoredReplica {
             out.number(start.trimmed).number(start.address).number(start.baseAt);
         }
 
-        static Image read(WireReader in, boolean earlier) {
+        static Image read(WireReader in, boolean earlier, Function<WireReader, BatchSummary> batches) {
             return new Image(Shards.read(in), in.smallNumber(), LogPosition.read(in), in.number(), in.number(),
-                    in.number(), in.bool(), in.list(Integer.MAX_VALUE, from -> Pending.read(from, earlier)),
+                    in.number(), in.bool(),
+                    in.list(Integer.MAX_VALUE,
+                            from -> new Pending(batches.apply(from), from.smallNumber(), from.smallNumber())),
                     earlier ? Start.ORIGIN : new Start(in.number(), in.number(), in.number()));
-        }
-
-        Image withBatches(UnaryOperator<BatchSummary> remade) {
-            return new Image(shard, incarnation, committed, committedAt, controlAt, hardStateAt, lostData, tail.stream()
-                    .map(run -> new Pending(remade.apply(run.batch), run.firstSample, run.endSample)).toList(), start);
         }
     }
 
@@ -163,11 +155,6 @@ public final class StoredReplica {
     /** An index that a lookup has just given, or 0 if it is trimmed: its row lasts only until some merge. */
     public long unlessTrimmed(long index) {
         return index > start.trimmed ? index : 0;
-    }
-
-    public Store.Head head(Id128 stream, Index index) {
-        Store.Head head = index.head(incarnation, stream);
-        return head.index() == 0 || unlessTrimmed(head.index()) != 0 ? head : new Store.Head(0, 0);
     }
 
     /** Takes the base whose record is at this address. See {@link Store#rebase}. */
@@ -296,13 +283,17 @@ public final class StoredReplica {
     /** For an entry of a spilled run, the location is that of the run's last, which is in the same record. */
     @Nullable
     public Location locate(long index, Index committedEntries) {
+        return locate(index, committedEntries, true);
+    }
+
+    public @Nullable Location locate(long index, Index committedEntries, boolean mayWait) {
         synchronized (this) {
             if (index > committedIndex) {
                 BatchSummary batch = tail.holding(index);
                 return batch == null ? null : batch.location(index);
             }
         }
-        return index <= start.trimmed ? null : committedEntries.locate(incarnation, index);
+        return index <= start.trimmed ? null : committedEntries.locate(incarnation, index, mayWait);
     }
 
     public synchronized long lastIndex() {
@@ -321,10 +312,5 @@ public final class StoredReplica {
         }
         long[] words = tail.first().batch.words();
         return words[words.length / 2] + words[words.length - 1];
-    }
-
-    /** The same for the places in the index that this run will take. */
-    public long peekAtRows(Index index) {
-        return tail.isEmpty() ? 0 : index.peekToAdd(incarnation, tail.first().batch);
     }
 }

@@ -41,7 +41,17 @@ public interface Disk extends Closeable {
 
     /** A whole file as memory. After {@link #close}, access throws {@link IllegalStateException}. */
     interface Mapping extends AutoCloseable {
+        int PAGE_BYTES = 4096;
+
         MemorySegment bytes();
+
+        /** Whether these bytes could be read just now without waiting. Any past the end are ignored. */
+        default boolean isCached(long offset, long length) {
+            return true;
+        }
+
+        /** Reads them in one request. Nothing else is ever read ahead. */
+        default void fetch(long offset, long length) {}
 
         @Override
         void close();
@@ -94,6 +104,9 @@ public interface Disk extends Closeable {
     }
 
     Mapping map(String name) throws IOException;
+
+    /** Zeroed memory that belongs to no file. */
+    Mapping memory(long bytes);
 
     /** Creates the file if it is missing. */
     Output open(String name, Access access) throws IOException;

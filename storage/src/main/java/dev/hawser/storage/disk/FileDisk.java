@@ -163,11 +163,34 @@ public final class FileDisk implements Disk {
     public Mapping map(String name) throws IOException {
         try (FileChannel channel = channel(name, Access.CACHED, StandardOpenOption.READ)) {
             Arena arena = Arena.ofShared();
-            return new MappedFile(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            Libc.advise(bytes, Libc.ADVICE_RANDOM);
+            return new Memory(bytes, arena);
         }
     }
 
-    private record MappedFile(MemorySegment bytes, Arena arena) implements Mapping {
+    @Override
+    @SuppressWarnings("MustBeClosedChecker") // The same.
+    public Mapping memory(long bytes) {
+        Arena arena = Arena.ofShared();
+        return new Memory(Libc.allocateHuge(bytes, arena), arena);
+    }
+
+    private record Memory(MemorySegment bytes, Arena arena) implements Mapping {
+        @Override
+        public boolean isCached(long offset, long length) {
+            return part(offset, length).isLoaded();
+        }
+
+        @Override
+        public void fetch(long offset, long length) {
+            part(offset, length).load();
+        }
+
+        private MemorySegment part(long offset, long length) {
+            return bytes.asSlice(offset, Math.min(length, bytes.byteSize() - offset));
+        }
+
         @Override
         public void close() {
             arena.close();

@@ -1,5 +1,6 @@
 package dev.hawser.storage.disk;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,17 +24,17 @@ final class HugePages {
     /** Zeroed. */
     ByteBuffer allocate(int bytes) {
         if (bytes != PAGE_BYTES) {
-            return Libc.allocateHuge(bytes).asByteBuffer();
+            return Libc.allocateHuge(bytes, Arena.ofAuto()).asByteBuffer();
         }
         MemorySegment ready = spare.getAndSet(null);
         if (preparing.compareAndSet(false, true)) {
             Thread.ofPlatform().daemon().name("hawser-pages").start(this::prepareSpare);
         }
-        return (ready == null ? Libc.allocateHuge(bytes) : ready).asByteBuffer();
+        return (ready == null ? Libc.allocateHuge(bytes, Arena.ofAuto()) : ready).asByteBuffer();
     }
 
     private void prepareSpare() {
-        MemorySegment page = Libc.allocateHuge(PAGE_BYTES);
+        MemorySegment page = Libc.allocateHuge(PAGE_BYTES, Arena.ofAuto());
         ByteBuffer bytes = page.asByteBuffer();
         // The system may have given small pages after all.
         for (int at = 0; at < PAGE_BYTES; at += SMALL_PAGE_BYTES) {

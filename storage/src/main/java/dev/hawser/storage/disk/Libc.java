@@ -116,6 +116,14 @@ final class Libc {
         }
     }
 
+    static void advise(MemorySegment memory, int advice) {
+        try {
+            int _ = (int) ADVISE_MEMORY.invokeExact(memory, memory.byteSize(), advice);
+        } catch (Throwable e) {
+            throw new LinkageError("madvise", e);
+        }
+    }
+
     /** A context for so many asynchronous reads, or 0. */
     static long newContext(int reads) {
         try (Arena arena = Arena.ofConfined()) {
@@ -142,19 +150,20 @@ final class Libc {
         }
     }
 
-    /** Zeroed memory, in huge pages if the system gives them, that goes when it is no longer reachable. */
-    static MemorySegment allocateHuge(long bytes) {
+    /** Zeroed memory, in huge pages if the system gives them, that goes with the arena. */
+    static MemorySegment allocateHuge(long bytes, Arena arena) {
         MemorySegment memory;
         try {
             memory = (MemorySegment) MAP.invokeExact(0L, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
-            int _ = (int) ADVISE_MEMORY.invokeExact(memory, bytes, ADVICE_HUGE_PAGES);
         } catch (Throwable e) {
             throw new LinkageError("mmap", e);
         }
         if (memory.address() == -1) {
             throw new OutOfMemoryError("cannot map " + bytes + " bytes");
         }
-        return memory.reinterpret(bytes, Arena.ofAuto(), mapped -> unmap(mapped, bytes));
+        MemorySegment sized = memory.reinterpret(bytes, arena, mapped -> unmap(mapped, bytes));
+        advise(sized, ADVICE_HUGE_PAGES);
+        return sized;
     }
 
     private static void unmap(MemorySegment memory, long bytes) {

@@ -9,6 +9,8 @@ import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Pacer;
@@ -52,6 +54,7 @@ public final class LogStore implements Store {
     private final Log log;
     private final Background background;
     private final StoreReader reader;
+    private final Lookups lookups;
     private final RunReader runs;
     private final RecordWriter recordWriter;
     private final Trims trims;
@@ -74,6 +77,7 @@ public final class LogStore implements Store {
         background = new Background(disk, files, log, recovery, state, settings, host);
         reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged,
                 address -> background.mender.found(address, address + 1));
+        lookups = new Lookups(reader, index, this, true);
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, state, settings);
         trims = LogTrims.open(disk, state, files, log, catalog, reader, settings);
@@ -289,7 +293,7 @@ public final class LogStore implements Store {
 
     @Override
     public StoreReads inMemory() {
-        return new MemoryReader(catalog, index, log.reader());
+        return new MemoryReader(catalog, reader, index, log.reader());
     }
 
     @Override
@@ -307,17 +311,37 @@ public final class LogStore implements Store {
 
     @Override
     public Head head(int shard, Id128 streamKey) {
-        return reader.head(shard, streamKey);
+        return reader.head(shard, streamKey.high(), streamKey.low(), 0, true);
+    }
+
+    @Override
+    public Head headInMemory(int shard, long keyHigh, long keyLow, long after) {
+        return reader.head(shard, keyHigh, keyLow, after, false);
+    }
+
+    @Override
+    public boolean lacksEvent(int shard, long keyHigh, long keyLow, long after) {
+        return reader.lacksEvent(shard, keyHigh, keyLow, after);
+    }
+
+    @Override
+    public long skipTo(int shard, Sought sought, long from) {
+        return reader.skipTo(shard, sought, from);
+    }
+
+    @Override
+    public Usage usage(int shard, Id128 tenant, long after, long through) {
+        return reader.usage(shard, tenant, after, through);
     }
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
-        return reader.findVersion(shard, streamKey, version);
+        return lookups.findVersion(shard, streamKey, version);
     }
 
     @Override
     public long findEvent(int shard, Id128 eventKey) {
-        return reader.findEvent(shard, eventKey);
+        return lookups.findEvent(shard, eventKey);
     }
 
     @Override
@@ -327,7 +351,7 @@ public final class LogStore implements Store {
 
     @Override
     public boolean listsAllStreams() {
-        return indexer.hasAllNames();
+        return !index.backlog().lacksNames();
     }
 
     @Override

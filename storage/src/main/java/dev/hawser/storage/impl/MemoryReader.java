@@ -6,14 +6,13 @@ import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.catalog.Catalog;
-import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.LogReader;
 import org.jspecify.annotations.Nullable;
 
-/** See {@link Store#inMemory()}. Only the files can show that something is absent or damaged, so neither is said here. */
-record MemoryReader(Catalog catalog, Index index, LogReader log) implements StoreReads {
+/** See {@link Store#inMemory()}. What is absent may be archived, and what seems damaged may have moved, so neither is said here. */
+record MemoryReader(Catalog catalog, StoreReader reader, Index index, LogReader log) implements StoreReads {
     /** A longer entry takes longer to check than to hand to another thread. */
     private static final int LONGEST_ENTRY_BYTES = 8 << 10;
 
@@ -25,14 +24,14 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
 
     @Override
     public Store.Head head(int shard, Id128 streamKey) {
-        Store.Head head = replica(shard).head(streamKey, index.inMemory());
+        Store.Head head = reader.head(shard, streamKey.high(), streamKey.low(), 0, false);
         require(head.index() != 0);
         return head;
     }
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
-        long number = index.inMemory().findVersion(replica(shard).incarnation, streamKey, version);
+        long number = new Lookups(reader, index, this, false).findVersion(shard, streamKey, version);
         require(number != 0);
         return number;
     }
@@ -47,13 +46,10 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
     }
 
     private Location locate(int shard, long number) {
-        Location location = found(replica(shard).locate(number, index.inMemory()));
+        Location location = found(
+                reader.<@Nullable Location>ask(shard, null, replica -> replica.locate(number, index, false)));
         require(location.position().index() == number);
         return location;
-    }
-
-    private StoredReplica replica(int shard) {
-        return found(catalog.replica(shard));
     }
 
     private static <T> T found(@Nullable T value) {

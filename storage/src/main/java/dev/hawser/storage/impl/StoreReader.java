@@ -7,7 +7,10 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
+import dev.hawser.protocol.log.Usage;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
@@ -15,6 +18,7 @@ import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexDamagedException;
 import dev.hawser.storage.index.Location;
+import dev.hawser.storage.index.TenantRows;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
@@ -29,11 +33,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The store's read side, which is safe from any thread. */
 final class StoreReader {
-    private static final Scratch<byte[]> ENTRY = new Scratch<>(() -> new byte[0]);
+    private static final Scratch<Buffer> ENTRY = new Scratch<>(Buffer::new);
+
+    /** A thread's last entry. If a lookup read it, the caller is likely to ask for it next. */
+    private static final class Buffer {
+        byte[] bytes = {};
+        @Nullable
+        StoredReplica foundIn;
+        @Nullable
+        EntryView found;
+    }
 
     private final Catalog catalog;
     private final Index index;
@@ -53,19 +67,19 @@ final class StoreReader {
     }
 
     /** Asks the index about a shard, or gives {@code absent} if there is no such replica. */
-    private <T extends @Nullable Object> T ask(int shard, T absent, Function<StoredReplica, T> question) {
+    <T extends @Nullable Object> T ask(int shard, T absent, Function<StoredReplica, T> question) {
         StoredReplica replica = catalog.replica(shard);
         try {
             return replica == null ? absent : question.apply(replica);
-        } catch (IndexDamagedException e) {
+        } catch (IndexDamagedException | InternalError e) {
             throw damaged(shard, e);
-        } catch (InternalError e) {
-            throw damaged(shard, new IndexDamagedException(e));
         }
     }
 
-    private DamagedException damaged(int shard, IndexDamagedException cause) {
-        onIndexDamaged.accept(cause);
+    private DamagedException damaged(int shard, Throwable cause) {
+        onIndexDamaged.accept(cause instanceof InternalError fault
+                ? new IndexDamagedException(fault)
+                : (IndexDamagedException) cause);
         return new DamagedException(shard, 0);
     }
 
@@ -92,17 +106,51 @@ final class StoreReader {
         return this.<@Nullable Location>ask(shard, null, replica -> replica.locate(entry, index));
     }
 
-    Store.Head head(int shard, Id128 stream) {
-        return ask(shard, new Store.Head(0, 0), replica -> replica.head(stream, index));
+    Store.Head head(int shard, long high, long low, long after, boolean mayWait) {
+        StoredReplica replica = catalog.replica(shard);
+        try {
+            Store.Head head = replica == null
+                    ? null
+                    : index.head(replica.incarnation, high, low, Math.max(after, replica.trimmedIndex()), mayWait);
+            return replica == null || head == null || replica.unlessTrimmed(head.index()) == 0 ? Store.Head.NONE : head;
+        } catch (IndexDamagedException | InternalError e) {
+            throw damaged(shard, e);
+        }
     }
 
-    long findVersion(int shard, Id128 stream, long version) {
-        return ask(shard, 0L,
-                replica -> replica.unlessTrimmed(index.findVersion(replica.incarnation, stream, version)));
+    boolean lacksEvent(int shard, long high, long low, long after) {
+        StoredReplica replica = catalog.replica(shard);
+        try {
+            return replica == null || replica.unlessTrimmed(
+                    index.eventCandidate(replica.incarnation, high, low, Math.max(after, replica.trimmedIndex()),
+                            Long.MAX_VALUE,
+                            false)) <= after;
+        } catch (NotInMemoryException unknown) {
+            return false;
+        } catch (IndexDamagedException | InternalError e) {
+            throw damaged(shard, e);
+        }
     }
 
-    long findEvent(int shard, Id128 event) {
-        return ask(shard, 0L, replica -> replica.unlessTrimmed(index.findEvent(replica.incarnation, event)));
+    long skipTo(int shard, Sought sought, long from) {
+        return ask(shard, from, replica -> index.skipTo(replica.incarnation, sought, from));
+    }
+
+    Usage usage(int shard, Id128 tenant, long after, long through) {
+        return ask(shard, Usage.NONE, replica -> {
+            long first = Math.max(after, replica.trimmedIndex()) + 1;
+            TenantRows.Sum sum = index.usage(replica.incarnation, tenant, first, through);
+            return sum.spansLeft().stream().map(span -> span * TenantRows.SPAN_ENTRIES)
+                    .flatMapToLong(start -> LongStream.rangeClosed(Math.max(first, start),
+                            Math.min(through, start + TenantRows.SPAN_ENTRIES - 1)))
+                    .mapToObj(number -> usageOf(shard, tenant, number)).reduce(sum.usage(), Usage::plus);
+        });
+    }
+
+    private Usage usageOf(int shard, Id128 tenant, long number) {
+        Location location = locate(shard, number);
+        EntryView entry = location != null && location.owner() == tenant.high() ? view(shard, number) : null;
+        return entry == null ? Usage.NONE : Usage.of(entry, tenant);
     }
 
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
@@ -119,6 +167,14 @@ final class StoreReader {
 
     @Nullable
     EntryView view(int shard, long number) {
+        Buffer last = ENTRY.get();
+        EntryView found = last.found;
+        last.found = null;
+        if (found != null && found.position().index() == number && last.foundIn != null
+                && last.foundIn.equals(catalog.replica(shard))
+                && last.foundIn.unlessTrimmed(number) != 0) {
+            return found;
+        }
         return this.<EntryView>readPart(shard, number,
                 (location, bytes) -> checkedView(catalog.cluster, location, bytes));
     }
@@ -134,8 +190,20 @@ final class StoreReader {
 
     /** This thread's buffer, with room for so many bytes. */
     static byte[] bufferFor(int length) {
-        byte[] bytes = ENTRY.get();
-        return bytes.length >= length ? bytes : ENTRY.replace(new byte[length + length / 4]);
+        Buffer buffer = ENTRY.get();
+        buffer.found = null;
+        buffer.foundIn = null;
+        if (buffer.bytes.length < length) {
+            buffer.bytes = new byte[length + length / 4];
+        }
+        return buffer.bytes;
+    }
+
+    /** Spares this thread a second read and hash of the committed entry that it has just read. */
+    static void keepForNextView(StoredReplica replica, EntryView entry) {
+        Buffer buffer = ENTRY.get();
+        buffer.foundIn = replica;
+        buffer.found = entry;
     }
 
     static @Nullable EntryView checkedView(Hash cluster, Location location, byte[] bytes) {

@@ -1,144 +1,82 @@
 package dev.hawser.storage.index;
 
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
- * All that the index will need of a run, kept until it commits: about 110 bytes an entry, and no payload.
+ * All that the index will need of a run, kept until it commits: about 150 bytes an entry, and no payload.
  *
- * @param words for each entry its location, stream key, first version and event count; then every event's key. An entry of
- *     several sections has their number, negated, for its version, and those four words stand before each section's keys. Of a
- *     spilled run, only its last entry's location.
- * @param names the {@link NameRows} of the streams that begin in it
+ * @param words where each of the {@link Summaries} after the first starts, and then all of them. Of a spilled run, only its
+ *     last entry's location.
  */
-public record BatchSummary(long firstIndex, int entries, long[] words, long[] names) {
-    // The words that describe a section.
-    static final int STREAM_AT = 0;
-    static final int VERSION_AT = 2;
-    static final int EVENTS_AT = 3;
-    static final int SECTION_WORDS = 4;
-    static final int ENTRY_WORDS = Location.WORDS + SECTION_WORDS;
-
-    /** Takes each entry and then its sections, in order. */
-    private static final class Builder {
-        final long[] words;
-        long[] names = NameRows.NONE;
-        private int entryEnd;
-        private int keyAt;
-
-        Builder(int entries, int keyWords) {
-            keyAt = entries * ENTRY_WORDS;
-            words = new long[keyAt + keyWords];
-        }
-
-        void entry(Location location, int sections) {
-            location.write(words, entryEnd);
-            entryEnd += ENTRY_WORDS;
-            words[entryEnd - SECTION_WORDS + VERSION_AT] = sections > 1 ? -sections : 0;
-        }
-
-        /** Returns where its events' keys go. */
-        int section(Id128 stream, long firstVersion, int events) {
-            int at = entryEnd - SECTION_WORDS;
-            if (words[at + VERSION_AT] < 0) {
-                at = keyAt;
-                keyAt += SECTION_WORDS;
-            }
-            words[at + STREAM_AT] = stream.high();
-            words[at + STREAM_AT + 1] = stream.low();
-            words[at + VERSION_AT] = firstVersion;
-            words[at + EVENTS_AT] = events;
-            keyAt += 2 * events;
-            return keyAt - 2 * events;
-        }
-
-        void name(Id128 tenantId, String stream) {
-            long[] added = NameRows.of(tenantId, stream);
-            names = Arrays.copyOf(names, names.length + added.length);
-            System.arraycopy(added, 0, names, names.length - added.length, added.length);
-        }
-
-        void add(Block block, int entry, long address, int offset, int length) {
-            entry(new Location(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
-                    block.tenantId(entry).high(), address, offset, length), block.sections(entry));
-            for (int section = 0; section < block.sections(entry); section++) {
-                long version = block.firstVersion(entry, section);
-                block.copyEventKeys(entry, section, words,
-                        section(block.streamKey(entry, section), version, block.events(entry, section)));
-                if (version == 1) {
-                    name(block.tenantId(entry), block.stream(entry, section));
-                }
-            }
-        }
-    }
-
-    private static int keyWords(int sections, int events) {
-        return (sections > 1 ? sections * SECTION_WORDS : 0) + 2 * events;
-    }
+public record BatchSummary(long firstIndex, int entries, long[] words) {
+    /** What an earlier release kept for each entry, from its location on. */
+    private static final int OLD_ENTRY_WORDS = 12;
 
     /** {@code offsets} says where each entry starts in the record. */
     public static BatchSummary of(List<Entry> entries, Log.Place record, int[] offsets) {
-        Builder built = new Builder(entries.size(), entries.stream().map(Entry::body)
-                .mapToInt(body -> keyWords(body.sections().size(), body.eventCount())).sum());
-        for (int i = 0; i < entries.size(); i++) {
-            Entry entry = entries.get(i);
-            List<EventBatch> sections = entry.body().sections();
-            built.entry(new Location(entry.position(), entry.body().owner().high(), record.address(), offsets[i],
-                    (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]), sections.size());
-            for (EventBatch section : sections) {
-                UnsequencedAppend append = section.unsequenced();
-                int at = built.section(append.streamKey(), section.firstVersion(), append.eventKeys().size());
-                for (Id128 key : append.eventKeys()) {
-                    built.words[at++] = key.high();
-                    built.words[at++] = key.low();
-                }
-                if (section.firstVersion() == 1) {
-                    built.name(append.tenantId(), append.stream());
-                }
-            }
-        }
-        return new BatchSummary(entries.getFirst().index(), entries.size(), built.words, built.names);
+        Summaries all = new Summaries();
+        return of(entries.getFirst().index(), entries.size(), all,
+                i -> all.add(entries.get(i), record.address(), offsets[i],
+                        (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]));
     }
 
     /** Of one entry of a block, which starts at {@code offset} in its record. */
-    public static BatchSummary of(Block block, int entry, Log.Place record, int offset) {
-        Builder built = new Builder(1, keyWords(block.sections(entry), block.events(entry)));
-        built.add(block, entry, record.address(), offset, record.bytes() - offset);
-        return new BatchSummary(block.index(entry), 1, built.words, built.names);
+    public static BatchSummary of(Block block, int entry, Log.Place record, int offset, Summaries scratch) {
+        scratch.reset(0);
+        scratch.add(block, entry, record.address(), offset, record.bytes() - offset);
+        return of(block.index(entry), scratch.words(), 0);
+    }
+
+    /** A copy of one of some {@link Summaries}. */
+    public static BatchSummary of(long index, long[] words, int at) {
+        return new BatchSummary(index, 1, Arrays.copyOfRange(words, at, at + Summaries.length(words, at)));
     }
 
     /** Of a run whose first entry starts at {@code offset} in its record. */
     public static BatchSummary of(Run run, Log.Place record, int offset) {
         Block block = run.entries();
-        Builder built = new Builder(run.size(),
-                IntStream.range(0, run.size()).map(entry -> keyWords(block.sections(entry), block.events(entry)))
-                        .sum());
-        for (int entry = 0; entry < run.size(); entry++) {
+        Summaries all = new Summaries();
+        return of(run.firstIndex(), run.size(), all, entry -> {
             int start = offset + block.start(entry);
             int end = entry + 1 < run.size() ? offset + block.end(entry) : record.bytes();
-            built.add(block, entry, record.address(), start, end - start);
+            return all.add(block, entry, record.address(), start, end - start);
+        });
+    }
+
+    private static BatchSummary of(long firstIndex, int entries, Summaries all, IntUnaryOperator add) {
+        all.reset(entries - 1);
+        for (int entry = 0; entry < entries; entry++) {
+            int at = add.applyAsInt(entry);
+            if (entry > 0) {
+                all.words()[entry - 1] = at;
+            }
         }
-        return new BatchSummary(run.firstIndex(), run.size(), built.words, built.names);
+        return new BatchSummary(firstIndex, entries, Arrays.copyOf(all.words(), all.size()));
+    }
+
+    /** Where an entry's summary starts. */
+    int start(int entry) {
+        return entry == 0 ? entries - 1 : (int) words[entry - 1];
     }
 
     /** Enough to link the next run to it, and to read it back. */
     public BatchSummary spilled() {
-        int last = (entries - 1) * ENTRY_WORDS;
-        return new BatchSummary(firstIndex, entries, Arrays.copyOfRange(words, last, last + Location.WORDS),
-                NameRows.NONE);
+        return spilledAt(start(entries - 1));
+    }
+
+    private BatchSummary spilledAt(int last) {
+        return new BatchSummary(firstIndex, entries, Arrays.copyOfRange(words, last, last + Location.WORDS));
     }
 
     public boolean isSpilled() {
@@ -153,7 +91,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
     public Location location(long index) {
         return isSpilled()
                 ? Location.read(words, 0, lastIndex())
-                : Location.read(words, (int) (index - firstIndex) * ENTRY_WORDS, index);
+                : Location.read(words, start((int) (index - firstIndex)), index);
     }
 
     /** Of a spilled run, only the last. */
@@ -166,35 +104,45 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
         return location(firstIndex).address();
     }
 
-    /** Only a {@link ControlEntry} entry has no events. */
     public boolean isControl() {
         return !isSpilled() && events() == 0;
     }
 
-    /** At least the number of its events: each section of an entry that has several counts as two more. */
     int events() {
-        return (words.length - entries * ENTRY_WORDS) / 2;
+        int events = 0;
+        for (int entry = 0; entry < entries; entry++) {
+            events += Summaries.events(words, start(entry));
+        }
+        return events;
     }
 
     int nameRows() {
-        return names.length / NameRows.WORDS;
-    }
-
-    /** The most rows that it adds to any one section. */
-    public int rows() {
-        return Math.max(Math.max(entries, events()), nameRows());
+        int rows = 0;
+        for (int entry = 0; entry < entries; entry++) {
+            rows += Summaries.nameRows(words, start(entry));
+        }
+        return rows;
     }
 
     public void write(WireWriter out) {
-        out.number(firstIndex).number(entries).number(words.length).number(names.length);
-        LongStream.concat(Arrays.stream(words), Arrays.stream(names)).forEach(out::i64);
+        out.number(firstIndex).number(entries).number(words.length);
+        Arrays.stream(words).forEach(out::i64);
     }
 
-    public static BatchSummary read(WireReader in, boolean withNames) {
-        BatchSummary batch = new BatchSummary(in.number(), in.smallNumber(), new long[in.smallNumber()],
-                new long[withNames ? in.smallNumber() : 0]);
-        Arrays.setAll(batch.words, _ -> in.i64());
-        Arrays.setAll(batch.names, _ -> in.i64());
-        return batch;
+    public static BatchSummary read(WireReader in) {
+        return new BatchSummary(in.number(), in.smallNumber(), readWords(in, in.smallNumber()));
+    }
+
+    /** One that an earlier release wrote. Unless it was spilled, {@code readBack} must make it again from the log. */
+    public static BatchSummary readOld(WireReader in, boolean withNames, UnaryOperator<BatchSummary> readBack) {
+        BatchSummary old = new BatchSummary(in.number(), in.smallNumber(),
+                readWords(in, in.smallNumber() + (withNames ? in.smallNumber() : 0)));
+        return old.isSpilled() ? old : readBack.apply(old.spilledAt((old.entries - 1) * OLD_ENTRY_WORDS));
+    }
+
+    private static long[] readWords(WireReader in, int count) {
+        long[] words = new long[count];
+        Arrays.setAll(words, _ -> in.i64());
+        return words;
     }
 }

@@ -1,83 +1,92 @@
 package dev.hawser.storage.index;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Sought;
 import dev.hawser.storage.Store;
-import java.lang.invoke.VarHandle;
+import dev.hawser.storage.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds committed entries by position, stream version and event id. One thread adds, any number look up without a lock,
- * and {@link IndexFiles} moves rows from memtables to files. A lookup may throw {@link IndexDamagedException}.
+ * and {@link IndexFiles} moves rows from memtables to files. A lookup may throw {@link IndexDamagedException}, and unless it
+ * {@code mayWait}, {@link NotInMemoryException}. {@code after} is any index of the replica's log,
+ * or the last that it has trimmed; entries through it may be overlooked.
+ *
+ * <p>Ids and versions have short keys, so a lookup of one gives only a <em>candidate</em>. The caller must read that entry, and
+ * if it is another's, ask again {@code below} it.
  */
 public final class Index {
     /** Smaller memtables are allocated on the spot, until there is one to recycle. */
     private static final int LEAST_SPARE_ROWS = 32 << 10;
 
-    /** Everything to search, newest first. Only the first memtable changes. */
-    private record View(List<Memtable> memtables, List<IndexTable> tables, long frozenRows) {
-        /** Whether all that was read from its memtables until now is true. */
-        boolean isIntact() {
-            VarHandle.acquireFence();
-            // They are recycled oldest first.
-            return !memtables.getLast().isRecycled();
-        }
-    }
-
+    private final Keys keys;
     private final int memtableRows;
-    private volatile View view;
+    private volatile IndexView view;
+    private volatile Memtable filling;
+    private volatile long frozenWords;
     private volatile @Nullable Memtable spare;
 
-    public Index(int memtableRows) {
-        this.memtableRows = memtableRows;
-        view = new View(List.of(new Memtable(memtableRows)), List.of(), 0);
-        spare = memtableRows >= LEAST_SPARE_ROWS ? new Memtable(memtableRows) : null;
+    public Index(long secret, StoreSettings settings) {
+        keys = new Keys(secret, -1L >>> (Long.SIZE - settings.keyBits()));
+        memtableRows = settings.memtableEvents();
+        filling = newMemtable(memtableRows);
+        view = new IndexView(List.of(filling), List.of(), Backlog.NONE);
+        spare = memtableRows >= LEAST_SPARE_ROWS ? newMemtable(memtableRows) : null;
     }
 
-    private Index(List<Memtable> memtables) {
-        memtableRows = 0;
-        view = new View(memtables, List.of(), 0);
-    }
-
-    /**
-     * The newest rows, for one lookup that must touch no file. A row that it finds is the one that this would find, and it
-     * may miss any.
-     */
-    public Index inMemory() {
-        return new Index(view.memtables);
+    Memtable newMemtable(int capacity) {
+        return new Memtable(keys, capacity);
     }
 
     public boolean hasRoomFor(BatchSummary batch) {
-        return view.memtables.getFirst().fits(batch);
+        return filling.fits(batch.entries(), batch.events(), batch.nameRows());
     }
 
-    /** Reads the cells that adding a run's first entry will, and returns any number. */
-    public long peekToAdd(int incarnation, BatchSummary batch) {
-        return batch.isSpilled() || batch.isControl() ? 0 : view.memtables.getFirst().peekToAdd(incarnation, batch);
+    /** For one of some {@link Summaries}. */
+    public boolean hasRoomFor(long[] summaries, int at) {
+        return filling.fits(1, Summaries.events(summaries, at), Summaries.nameRows(summaries, at));
     }
 
     public void add(int incarnation, BatchSummary batch) {
-        view.memtables.getFirst().add(incarnation, batch);
+        for (int entry = 0; entry < batch.entries(); entry++) {
+            add(incarnation, batch.firstIndex() + entry, batch.words(), batch.start(entry));
+        }
     }
 
-    /** Starts a memtable that has room for {@code next}, and returns the one before it, to be written to a file. */
+    /** Adds the replica's next committed entry, from one of some {@link Summaries}. It makes no object. */
+    public void add(int incarnation, long index, long[] summaries, int at) {
+        Invariant.check(incarnation < Keys.INCARNATIONS, "a data folder has held fewer than 16 million replicas");
+        filling.add(incarnation, index, summaries, at);
+    }
+
+    /** Starts a memtable that has room for {@code next}, and returns the one before it, to be written to files. */
     public synchronized Memtable freeze(@Nullable BatchSummary next) {
+        int capacity = Math.max(memtableRows, next == null ? 0 : Memtable.capacityFor(next));
         Memtable fresh = spare;
-        if (fresh == null || (next != null && !fresh.fits(next))) {
-            fresh = new Memtable(Math.max(memtableRows, next == null ? 0 : next.rows()));
+        if (fresh == null || fresh.capacity < capacity) {
+            fresh = newMemtable(capacity);
         } else {
             spare = null;
         }
-        List<Memtable> memtables = new ArrayList<>(view.memtables);
-        memtables.addFirst(fresh);
-        view = new View(List.copyOf(memtables), view.tables, rowsAdded());
-        return memtables.get(1);
+        Memtable full = filling;
+        full.tenants.settle();
+        long added = wordsAdded();
+        view = new IndexView(Stream.concat(Stream.of(fresh), view.memtables.stream()).toList(), view.tables,
+                view.backlog);
+        filling = fresh;
+        frozenWords = added;
+        return full;
     }
 
     /**
-     * Takes a memtable that {@link #replace} has forgotten. Clearing one takes milliseconds, which the loop cannot spare, and
+     * Takes a memtable that the view has forgotten. Clearing one takes milliseconds, which the loop cannot spare, and
      * new arrays of that size would soon have the collector mark the whole heap.
      */
     void recycle(Memtable written) {
@@ -87,10 +96,9 @@ public final class Index {
         }
     }
 
-    /** Since the start, in all sections. From another thread than the one that adds, it may be a little behind. */
-    long rowsAdded() {
-        View now = view;
-        return now.frozenRows + now.memtables.getFirst().rows();
+    /** Since the start, in all sections. From another thread than the one that adds, it may be behind. */
+    long wordsAdded() {
+        return frozenWords + filling.words();
     }
 
     /** Whether a second memtable waits for its file. A third would hold writes back. */
@@ -103,97 +111,109 @@ public final class Index {
         return Math.max(0L, view.memtables.size() - 3) * memtableRows * Memtable.BYTES_PER_ROW;
     }
 
-    List<IndexTable> tables() {
-        return view.tables;
+    public Backlog backlog() {
+        return view.backlog;
     }
 
-    /** Changes the tables and forgets a memtable that they now hold, in one step. */
-    synchronized void replace(List<IndexTable> tables, @Nullable Memtable written) {
-        List<Memtable> memtables = new ArrayList<>(view.memtables);
-        memtables.remove(written);
-        view = new View(List.copyOf(memtables), List.copyOf(tables), view.frozenRows);
+    IndexView view() {
+        return view;
     }
 
-    public @Nullable Location locate(int incarnation, long index) {
-        long[] row = find(Section.SLOTS, Section.firstSlotWord(incarnation, index),
-                Section.secondSlotWord(incarnation, index), 0);
-        return row == null ? null : Location.read(row, 2, index);
+    synchronized void change(UnaryOperator<IndexView> change) {
+        view = change.apply(view);
     }
 
-    public Store.Head head(int incarnation, Id128 stream) {
-        long[] row = find(Section.VERSIONS, stream.high(), Section.secondWord(stream.low(), incarnation),
-                Long.MAX_VALUE);
-        return row == null ? new Store.Head(0, 0) : new Store.Head(row[2], row[3]);
+    public @Nullable Location locate(int incarnation, long index, boolean mayWait) {
+        return this.<@Nullable Location>search(seen -> {
+            Location location = seen.locate(incarnation, index, mayWait);
+            return location != null ? location : OldRows.locate(seen, incarnation, index, mayWait);
+        });
     }
 
-    public long findVersion(int incarnation, Id128 stream, long version) {
-        long[] row = find(Section.VERSIONS, stream.high(), Section.secondWord(stream.low(), incarnation), version);
-        return row == null || row[2] != version ? 0 : row[3];
+    public Store.Head head(int incarnation, long high, long low, long after, boolean mayWait) {
+        while (true) {
+            IndexView seen = view.after(incarnation, after);
+            try {
+                Store.Head head = seen.head(keys.first(incarnation, high, low), low, after, mayWait);
+                if (seen.isIntact()) {
+                    return head != null ? head : OldRows.head(seen, incarnation, high, low, Long.MAX_VALUE, mayWait);
+                }
+            } catch (IllegalStateException closed) {
+                requireReplaced(seen, closed);
+            }
+        }
     }
 
-    public long findEvent(int incarnation, Id128 event) {
-        long[] row = find(Section.EVENTS, event.high(), Section.secondWord(event.low(), incarnation), 0);
-        return row == null ? 0 : row[2];
+    /** A candidate, or 0. */
+    public long eventCandidate(int incarnation, long high, long low, long after, long below, boolean mayWait) {
+        while (true) {
+            IndexView seen = view.after(incarnation, after);
+            try {
+                long index = seen.candidate(Section.IDS, keys.id(incarnation, high, low), incarnation, after, below,
+                        mayWait);
+                index = index != 0 ? index : OldRows.findEvent(seen, incarnation, high, low, mayWait);
+                if (seen.isIntact()) {
+                    return index < below ? index : 0;
+                }
+            } catch (IllegalStateException closed) {
+                requireReplaced(seen, closed);
+            }
+        }
+    }
+
+    /** A candidate, or 0. */
+    public long versionCandidate(int incarnation, Id128 stream, long version, long after, long below, boolean mayWait) {
+        long key = keys.version(keys.first(incarnation, stream.high(), stream.low()), version);
+        return search(seen -> {
+            long index = seen.candidate(Section.VERSIONS, key, incarnation, after, below, mayWait);
+            Store.Head old = index != 0
+                    ? Store.Head.NONE
+                    : OldRows.head(seen, incarnation, stream.high(), stream.low(), version, mayWait);
+            return index == 0 && old.version() == version && old.index() < below ? old.index() : index;
+        });
     }
 
     /** See {@link Store#streams}. */
     public List<String> streams(int incarnation, Id128 tenantId, byte[] from, int limit) {
-        while (true) {
-            View searched = view;
+        return search(seen -> {
             List<NameScan.Source> sources = new ArrayList<>();
-            searched.memtables.forEach(memtable -> sources.add(memtable.names));
-            searched.tables.stream().map(table -> table.section(Section.NAMES)).filter(names -> names.rows() > 0)
-                    .forEach(names -> sources.add(names.new Cursor()));
-            try {
-                List<String> names = NameScan.names(sources, incarnation, tenantId, from, limit);
-                if (searched.isIntact()) {
-                    return names;
-                }
-            } catch (IllegalStateException unmapped) {
-                requireMerged(searched, unmapped);
-            }
-        }
+            seen.memtables.forEach(memtable -> sources.add(memtable.names));
+            seen.searched.stream()
+                    .map(table -> table
+                            .section(table.layout.kind() == TableLayout.Kind.OLD ? Section.OLD_NAMES : Section.NAMES))
+                    .filter(names -> names.rows() > 0).forEach(names -> sources.add(names.new Cursor()));
+            return NameScan.names(sources, incarnation, tenantId, from, limit);
+        });
     }
 
-    private long @Nullable [] find(Section section, long first, long second, long version) {
-        long[] row = new long[section.words];
+    /** See {@link Store#skipTo}. */
+    public long skipTo(int incarnation, Sought sought, long from) {
+        return search(seen -> new TenantRows(keys, incarnation, sought.tenant(), from).skipTo(seen, sought));
+    }
+
+    /** Of the entries from one index through another. */
+    public TenantRows.Sum usage(int incarnation, Id128 tenant, long first, long last) {
+        return search(seen -> new TenantRows(keys, incarnation, tenant, first).sum(seen, last));
+    }
+
+    private <T extends @Nullable Object> T search(Function<IndexView, T> lookup) {
         while (true) {
-            View searched = view;
+            IndexView seen = view;
             try {
-                boolean found = search(searched, section, first, second, version, row);
-                if (searched.isIntact()) {
-                    return found ? row : null;
-                } else if (searched.equals(view)) {
-                    return null; // Only that of inMemory() stays behind.
+                T found = lookup.apply(seen);
+                if (seen.isIntact()) {
+                    return found;
                 }
-            } catch (IllegalStateException unmapped) {
-                requireMerged(searched, unmapped);
+            } catch (IllegalStateException closed) {
+                requireReplaced(seen, closed);
             }
         }
     }
 
-    /** Returns if a merge has closed one of the tables, whose rows are then in the new view. */
-    private void requireMerged(View searched, IllegalStateException unmapped) {
-        if (searched.tables.equals(view.tables)) {
-            throw unmapped;
+    /** Returns if a file or a filter may have been closed because a newer view does without it. */
+    private void requireReplaced(IndexView seen, IllegalStateException closed) {
+        if (seen.equals(view)) {
+            throw closed;
         }
-    }
-
-    private static boolean search(View view, Section section, long first, long second, long version, long[] row) {
-        for (Memtable memtable : view.memtables) {
-            if (memtable.find(section, first, second, version, row)) {
-                return true;
-            }
-        }
-        // Each file costs a cache miss. Taken together they overlap, and storing the sum keeps the compiler from dropping them.
-        for (IndexTable table : view.tables) {
-            row[0] += table.section(section).peek(first);
-        }
-        for (IndexTable table : view.tables) {
-            if (table.section(section).find(first, second, version, row)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

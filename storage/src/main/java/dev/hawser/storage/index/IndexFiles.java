@@ -7,32 +7,31 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes memtables to files, and merges files of one level into one of the next. One thread at a time. */
+/** Writes memtables to files, and merges files of keys of one level into one of the next. One thread at a time. */
 public final class IndexFiles {
     /** The key of the merge that only gives space back. */
-    private static final int PURGE = Integer.MAX_VALUE;
-    private static final int PURGE_SAMPLES = 32;
+    private static final long PURGE = Long.MAX_VALUE;
 
     /**
-     * However little time there is to spare, a merge copies so many rows for each that is added. Every file that waits for it
+     * However little time there is to spare, a merge copies so many words for each that is added. Every file that waits for it
      * slows every lookup, and one that fell far behind would have to catch up all at once.
      */
     private static final int MERGED_PER_ADDED = 2;
-    /** The same for a memtable's file, which is then done well before the next memtable is full. */
+    /** The same for a memtable's files, which are then done well before the next memtable is full. */
     private static final int WRITTEN_PER_ADDED = 2;
 
-    /** {@code began} is {@link Index#rowsAdded} at its start. */
+    /** {@code began} is {@link Index#wordsAdded} at its start. */
     private record Merge(List<IndexTable> inputs, TableBuilder builder, long began) {}
 
     private final Disk disk;
@@ -40,18 +39,17 @@ public final class IndexFiles {
     private final Index index;
     private final long secret;
     private final int mergeWidth;
-    private final int stepRows;
+    private final int stepWords;
+    private final TableBuilder.Source builders;
+    private final Filters filters;
+    private final Purges purges;
     /** By level. Unless one is late the lowest goes first, since it removes the most files for the least work. */
-    private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
-    private @Nullable TableBuilder writing;
-    private @Nullable TableBuilder naming;
+    private final NavigableMap<Long, Merge> merges = new TreeMap<>();
+    private final Map<Memtable, MemtableWriter> writers = new LinkedHashMap<>();
     private long writingBegan;
-    /** The next step of each kind is late once {@link Index#rowsAdded} has passed these. */
+    /** The next step of each kind is late once {@link Index#wordsAdded} has passed these. */
     private volatile long writeDueAt = Long.MAX_VALUE;
     private volatile long mergeDueAt = Long.MAX_VALUE;
-    private long nextId;
-    /** By these, no file is mostly dead. */
-    private @Nullable LiveRows purgedFor;
     /** The first part of a purge. */
     private @Nullable LiveCount counting;
 
@@ -61,32 +59,39 @@ public final class IndexFiles {
         this.index = index;
         this.secret = secret;
         mergeWidth = settings.mergeWidth();
-        stepRows = settings.indexStepRows();
+        stepWords = settings.indexStepWords();
+        builders = new TableBuilder.Source(disk, state, secret);
+        filters = new Filters(disk, index, settings.indexFilterBytes());
+        purges = new Purges(settings, this::areFree);
     }
 
     /** Opens a snapshot's files, deletes all others, and checks the newest {@code checkBytes} through. */
-    public void load(List<TableLayout> layouts, long checkBytes) throws IOException {
-        List<String> names = disk.list();
+    public void load(List<TableLayout> layouts, Backlog backlog, long checkBytes) throws IOException {
+        Set<String> names = Set.copyOf(disk.list());
         List<IndexTable> tables = new ArrayList<>();
         long unchecked = checkBytes;
-        for (TableLayout layout : layouts) {
-            if (!names.contains(layout.name())) {
-                throw new IndexDamagedException(layout.name());
+        try {
+            for (TableLayout layout : layouts) {
+                if (!names.contains(layout.name())) {
+                    throw new IndexDamagedException(layout.name());
+                }
+                tables.add(new IndexTable(disk, layout, secret));
+                builders.nextId = Math.max(builders.nextId, layout.id() + 1);
+                unchecked -= layout.fileBytes();
+                if (unchecked >= 0) {
+                    tables.getLast().checkAll();
+                }
             }
-            tables.add(new IndexTable(disk, layout, secret));
-            index.replace(tables, null);
-            nextId = Math.max(nextId, layout.id() + 1);
-            unchecked -= layout.fileBytes();
-            if (unchecked >= 0) {
-                tables.getLast().checkAll();
-            }
+        } finally {
+            index.change(view -> view.withTables(tables).withBacklog(backlog));
         }
+        filters.plan();
         deleteAllBut(layouts);
     }
 
     /** Newest first. */
     public List<TableLayout> layouts() {
-        return index.tables().stream().map(table -> table.layout).toList();
+        return index.view().tables.stream().map(table -> table.layout).toList();
     }
 
     /** Deletes the files that neither a snapshot, nor the index, nor a step under way needs. */
@@ -94,7 +99,8 @@ public final class IndexFiles {
         Set<String> needed = new HashSet<>();
         manifest.forEach(layout -> needed.add(layout.name()));
         layouts().forEach(layout -> needed.add(layout.name()));
-        builders().forEach(builder -> needed.add(builder.layout.name()));
+        writers.values().stream().flatMap(MemtableWriter::layouts).forEach(layout -> needed.add(layout.name()));
+        merges.values().forEach(merge -> needed.add(merge.builder.layout.name()));
         for (String name : disk.list()) {
             if (TableLayout.isTableName(name) && !needed.contains(name)) {
                 disk.delete(name);
@@ -102,106 +108,65 @@ public final class IndexFiles {
         }
     }
 
+    /** Copies a little more of the filters into memory, and returns whether it did anything. */
+    public boolean stepFilters() {
+        return filters.step();
+    }
+
     /**
-     * Takes the oldest frozen memtable a little further into a file, and returns whether it is there. If the disk is
+     * Takes the oldest frozen memtable a little further into files, and returns whether it is there. If the disk is
      * full, the next call starts again.
      */
     public boolean stepWrite(Memtable memtable) throws IOException {
-        List<IndexTable> tables = new ArrayList<>(index.tables());
-        if (!memtable.isEmpty()) {
-            TableBuilder builder = writing;
-            if (builder == null) {
-                builder = start(0, memtable::count, memtable::sorted);
-                writingBegan = index.rowsAdded();
-            }
-            writing = null; // A step that fails abandons its builder.
-            writeDueAt = Long.MAX_VALUE;
-            IndexTable table = step(builder);
-            if (table == null) {
-                writing = builder;
-                writeDueAt = writingBegan + builder.steps() * stepRows / WRITTEN_PER_ADDED;
-                return false;
-            }
-            tables.addFirst(table);
+        // They must keep up on a node that has no time to spare, or its lookups would grow dearer.
+        filters.step();
+        writingBegan = writers.containsKey(memtable) ? writingBegan : index.wordsAdded();
+        writeDueAt = Long.MAX_VALUE;
+        if (!stepWrite(memtable, index::backlog)) {
+            writeDueAt = writingBegan
+                    + Objects.requireNonNull(writers.get(memtable)).steps() * stepWords / WRITTEN_PER_ADDED;
+            return false;
         }
-        index.replace(tables, memtable);
         index.recycle(memtable);
         return true;
     }
 
-    /** As {@link #stepWrite}, for a file that holds only names. */
-    boolean stepWrite(NewNames names) throws IOException {
-        TableBuilder builder = naming;
-        if (builder == null) {
-            builder = start(0, section -> section == Section.NAMES ? names.count() : 0,
-                    section -> section == Section.NAMES ? names.inOrder() : _ -> false);
+    /** The same for any memtable. Lookups see its files and the backlog that is then left in one step. */
+    boolean stepWrite(Memtable memtable, Supplier<Backlog> left) throws IOException {
+        MemtableWriter writer = writers.remove(memtable); // A step that fails abandons it.
+        if (writer == null && memtable.words() > 0) {
+            writer = new MemtableWriter(memtable, builders);
         }
-        naming = null;
-        IndexTable table = step(builder);
-        if (table == null) {
-            naming = builder;
+        if (writer != null && !writer.step(stepWords)) {
+            writers.put(memtable, writer);
             return false;
         }
-        index.replace(Stream.concat(Stream.of(table), index.tables().stream()).toList(), null);
+        List<IndexTable> written = writer == null ? List.of() : writer.written;
+        index.change(view -> view.withWritten(memtable, written).withBacklog(left.get()));
+        filters.plan();
+        filters.step();
         return true;
-    }
-
-    private List<TableBuilder> builders() {
-        return Stream.concat(Stream.of(writing, naming).filter(Objects::nonNull),
-                merges.values().stream().map(Merge::builder)).toList();
     }
 
     /** Starts the merges that are due and have room, and returns whether any is under way. */
     public boolean planMerges(LiveRows live) throws IOException {
-        List<IndexTable> tables = index.tables();
+        List<IndexTable> tables = index.view().tables(TableLayout.Kind.KEYS);
         for (int end = tables.size(); end >= mergeWidth; end--) {
             // Merging only a level's oldest tables keeps each level together, and the levels in order of age.
-            int level = tables.get(end - 1).layout.level();
+            long level = tables.get(end - 1).layout.rank();
             List<IndexTable> inputs = tables.subList(end - mergeWidth, end);
-            boolean areOldest = end == tables.size() || tables.get(end).layout.level() > level;
-            if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)) {
-                begin(level, inputs, live);
+            boolean areOldest = end == tables.size() || tables.get(end).layout.rank() > level;
+            if (areOldest && inputs.getFirst().layout.rank() == level && !merges.containsKey(level) && areFree(inputs)
+                    && state.hasRoomFor(2 * Purges.bytes(inputs))) {
+                merges.put(level, merge(inputs, level + 1,
+                        section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(), live));
             }
         }
-        if (live.isAnyTrimmed() && !live.equals(purgedFor) && counting == null && !merges.containsKey(PURGE)) {
-            planPurge(tables, live);
+        if (counting == null && !merges.containsKey(PURGE)) {
+            List<IndexTable> inputs = purges.choose(index.view(), live);
+            counting = inputs.isEmpty() ? null : new LiveCount(inputs, live);
         }
         return !merges.isEmpty() || counting != null;
-    }
-
-    /** An old file may wait for ever for seven more of its level, so one that is mostly trimmed is written again alone. */
-    private void planPurge(List<IndexTable> tables, LiveRows live) throws IOException {
-        for (int at = tables.size() - 1; at >= 0 && counting == null; at--) {
-            IndexTable table = tables.get(at);
-            if (isMostlyDead(table.section(Section.SLOTS), live)) {
-                // What is left of the files before it goes along, so that they do not pile up.
-                boolean joins = at + 1 < tables.size()
-                        && tables.get(at + 1).section(Section.SLOTS).rows() <= table.section(Section.SLOTS).rows();
-                List<IndexTable> inputs = tables.subList(at, joins ? at + 2 : at + 1);
-                counting = areFree(inputs) ? new LiveCount(inputs, live) : null;
-            }
-        }
-        purgedFor = counting == null ? live : null;
-    }
-
-    private static boolean isMostlyDead(TableSection slots, LiveRows live) {
-        long[] group = new long[TableLayout.GROUP_ROWS * Section.SLOTS.words];
-        int dead = 0;
-        for (int sample = 0; sample < PURGE_SAMPLES && slots.rows() > 0; sample++) {
-            long row = slots.rows() * sample / PURGE_SAMPLES;
-            int place = (int) (row % TableLayout.GROUP_ROWS);
-            slots.readInOrder(row - place, group);
-            dead += live.test(Section.SLOTS, group, place * Section.SLOTS.words) ? 0 : 1;
-        }
-        return 4 * dead >= 3 * PURGE_SAMPLES;
-    }
-
-    private void begin(int level, List<IndexTable> inputs, LiveRows live) throws IOException {
-        if (areFree(inputs)
-                && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
-            merges.put(level, merge(inputs, level + 1,
-                    section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(), live));
-        }
     }
 
     private boolean areFree(List<IndexTable> inputs) {
@@ -209,10 +174,10 @@ public final class IndexFiles {
                 && merges.values().stream().allMatch(merge -> Collections.disjoint(merge.inputs, inputs));
     }
 
-    private Merge merge(List<IndexTable> inputs, int level, ToLongFunction<Section> rows, LiveRows live)
+    private Merge merge(List<IndexTable> inputs, long rank, ToLongFunction<Section> rows, LiveRows live)
             throws IOException {
-        return new Merge(inputs, start(level, rows, section -> new MergedRows(section, inputs, live)),
-                index.rowsAdded());
+        return new Merge(inputs, builders.start(inputs.getFirst().layout.kind(), rank, rows,
+                section -> new MergedRows(section, inputs, live)), index.wordsAdded());
     }
 
     /** From any thread. */
@@ -226,75 +191,69 @@ public final class IndexFiles {
     }
 
     private boolean isPast(long dueAt) {
-        return dueAt != Long.MAX_VALUE && index.rowsAdded() > dueAt;
+        return dueAt != Long.MAX_VALUE && index.wordsAdded() > dueAt;
     }
 
     /** A purge only gives space back, and is never late. */
-    private long dueAt(Map.Entry<Integer, Merge> keyed) {
+    private long dueAt(Map.Entry<Long, Merge> keyed) {
         Merge merge = keyed.getValue();
         return keyed.getKey() == PURGE
                 ? Long.MAX_VALUE
-                : merge.began + merge.builder.steps() * stepRows / MERGED_PER_ADDED;
+                : merge.began + merge.builder.steps() * stepWords / MERGED_PER_ADDED;
     }
 
     /** Takes a merge a little further, and returns whether that has changed the set of files. */
     public boolean stepMerge() throws IOException {
         LiveCount count = counting;
         if (count != null && merges.isEmpty()) {
-            counting = null;
-            if (count.step(stepRows)) {
-                merges.put(PURGE, merge(count.tables, count.tables.getLast().layout.level(), count::rows, count.live));
-            } else {
-                counting = count;
-            }
-            return false;
+            return stepCount(count);
         }
-        int key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).findFirst()
+        long key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).findFirst()
                 .orElseGet(merges::firstEntry).getKey();
         try {
-            return stepMerge(key, Objects.requireNonNull(merges.remove(key)));
+            Merge merge = Objects.requireNonNull(merges.remove(key));
+            IndexTable merged = merge.builder.step(stepWords);
+            if (merged == null) {
+                merges.put(key, merge);
+            } else {
+                replace(merge.inputs, List.of(merged));
+            }
+            return merged != null;
         } finally {
             mergeDueAt = merges.entrySet().stream().mapToLong(this::dueAt).min().orElse(Long.MAX_VALUE);
         }
     }
 
-    private boolean stepMerge(int key, Merge merge) throws IOException {
-        IndexTable merged = step(merge.builder);
-        if (merged == null) {
-            merges.put(key, merge);
-            return false;
+    private boolean stepCount(LiveCount count) throws IOException {
+        counting = null;
+        if (!count.step(stepWords)) {
+            counting = count;
+        } else if (count.foundAny()) {
+            merges.put(PURGE, merge(count.tables, count.tables.getLast().layout.rank(), count::rows, count.live));
+        } else {
+            replace(count.tables, List.of());
+            return true;
         }
-        List<IndexTable> tables = new ArrayList<>(index.tables());
-        tables.add(tables.indexOf(merge.inputs.getFirst()), merged);
-        tables.removeAll(merge.inputs);
-        index.replace(tables, null);
-        merge.inputs.forEach(IndexTable::close);
-        return true;
+        return false;
     }
 
-    private TableBuilder start(int level, ToLongFunction<Section> rows, Function<Section, TableBuilder.Rows> source)
-            throws IOException {
-        long[] room = Section.ALL.stream().mapToLong(rows).toArray();
-        TableLayout layout = new TableLayout(nextId++, level, room, new long[room.length]);
-        if (!state.hasRoomFor(layout.fileBytes())) {
-            throw new Disk.FullException("no room for " + layout.name());
-        }
-        return new TableBuilder(disk, layout, secret, source);
-    }
-
-    private @Nullable IndexTable step(TableBuilder builder) throws IOException {
-        try {
-            return builder.step(stepRows);
-        } catch (IOException | IndexDamagedException | InternalError e) {
-            builder.abandon();
-            throw e;
-        }
+    private void replace(List<IndexTable> inputs, List<IndexTable> outputs) {
+        List<IndexTable> tables = new ArrayList<>(index.view().tables);
+        tables.addAll(tables.indexOf(inputs.getFirst()), outputs);
+        tables.removeAll(inputs);
+        index.change(view -> view.withTables(tables));
+        inputs.forEach(IndexTable::close);
+        filters.plan();
     }
 
     public void close() throws IOException {
-        index.tables().forEach(IndexTable::close);
-        for (TableBuilder builder : builders()) {
-            builder.abandon();
+        filters.close();
+        index.view().tables.forEach(IndexTable::close);
+        for (MemtableWriter writer : writers.values()) {
+            writer.abandon();
+        }
+        for (Merge merge : merges.values()) {
+            merge.builder.abandon();
         }
     }
 }

@@ -3,27 +3,33 @@ package dev.hawser.storage.index;
 import dev.hawser.storage.disk.Disk;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 
-/** One index file, which never changes. It is mapped, so the operating system's cache decides what stays in memory. */
+/** One index file, which never changes. It is mapped, so the operating system's cache decides which rows stay in memory. */
 final class IndexTable {
     final TableLayout layout;
     final Parity parity;
+    private final Disk disk;
     private final Disk.Mapping mapping;
     private final TableSection[] sections;
+    private boolean closed;
 
     IndexTable(Disk disk, TableLayout layout, long secret) throws IOException {
+        this.disk = disk;
         this.layout = layout;
         if (disk.size(layout.name()) != layout.fileBytes()) {
             throw new IndexDamagedException(layout.name());
         }
         mapping = disk.map(layout.name());
-        parity = new Parity(disk, layout, mapping.bytes());
-        sections = new TableSection[Section.ALL.size()];
-        Arrays.setAll(sections, i -> new TableSection(layout, Section.ALL.get(i), mapping.bytes(), parity, secret));
+        parity = new Parity(disk, layout, mapping);
+        sections = layout.kind().sections().stream()
+                .map(section -> new TableSection(layout, section, mapping, parity, secret))
+                .toArray(TableSection[]::new);
     }
 
+    /** One of its kind's. */
     TableSection section(Section section) {
-        return sections[section.ordinal()];
+        return sections[layout.kind().place(section)];
     }
 
     void checkAll() {
@@ -31,6 +37,16 @@ final class IndexTable {
     }
 
     void close() {
-        mapping.close();
+        if (!closed) {
+            closed = true;
+            Arrays.stream(sections).map(section -> section.resident).filter(Objects::nonNull)
+                    .forEach(Disk.Mapping::close);
+            mapping.close();
+        }
+    }
+
+    void delete() throws IOException {
+        close();
+        disk.delete(layout.name());
     }
 }

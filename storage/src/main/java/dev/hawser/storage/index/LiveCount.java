@@ -1,5 +1,6 @@
 package dev.hawser.storage.index;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** Counts the live rows of some tables in short steps, so that what replaces them needs room for no others. */
@@ -16,12 +17,13 @@ final class LiveCount {
         this.live = live;
     }
 
-    /** Reads about so many rows, and returns whether all are counted. */
-    boolean step(int mostRows) {
-        Section section = Section.ALL.get(place % rows.length);
-        TableSection source = tables.get(place / rows.length).section(section);
-        long[] groups = new long[Math.ceilDiv(mostRows, TableLayout.GROUP_ROWS) * TableLayout.GROUP_ROWS
-                * section.words];
+    /** Reads about so many words, and returns whether all are counted. */
+    boolean step(int words) {
+        List<Section> sections = tables.getFirst().layout.kind().sections();
+        Section section = sections.get(place % sections.size());
+        TableSection source = tables.get(place / sections.size()).section(section);
+        int groupWords = TableLayout.GROUP_ROWS * section.words;
+        long[] groups = new long[Math.ceilDiv(words, groupWords) * groupWords];
         int count = source.readInOrder(read, groups);
         for (int row = 0; row < count; row++) {
             rows[section.ordinal()] += live.test(section, groups, row * section.words) ? 1 : 0;
@@ -31,7 +33,11 @@ final class LiveCount {
             place++;
             read = 0;
         }
-        return place == tables.size() * rows.length;
+        return place == tables.size() * sections.size();
+    }
+
+    boolean foundAny() {
+        return Arrays.stream(rows).sum() > 0;
     }
 
     long rows(Section section) {

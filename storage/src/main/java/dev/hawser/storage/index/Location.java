@@ -12,8 +12,11 @@ import dev.hawser.protocol.ids.LogPosition;
  */
 public record Location(LogPosition position, long owner, long address, int offset, int length) {
     static final int WORDS = 8;
+    static final int HASH_WORDS = 4;
+    static final int OWNER = 5;
 
-    static Location read(long[] words, int at, long index) {
+    /** From the start of one of some {@link Summaries}, or a row. */
+    public static Location read(long[] words, int at, long index) {
         Hash hash = new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
         return new Location(new LogPosition(words[at + 4], index, hash), words[at + 5], words[at + 6],
                 (int) (words[at + 7] >>> 32), (int) words[at + 7]);
@@ -25,8 +28,12 @@ public record Location(LogPosition position, long owner, long address, int offse
         words[at + 1] = hash.b();
         words[at + 2] = hash.c();
         words[at + 3] = hash.d();
-        words[at + 4] = position.term();
-        words[at + 5] = owner;
+        writeAfterHash(words, at, position.term(), owner, address, offset, length);
+    }
+
+    static void writeAfterHash(long[] words, int at, long term, long owner, long address, int offset, int length) {
+        words[at + 4] = term;
+        words[at + OWNER] = owner;
         words[at + 6] = address;
         words[at + 7] = (long) offset << 32 | length;
     }

@@ -4,46 +4,40 @@ import java.lang.invoke.VarHandle;
 
 /** The newest index rows, in a few flat arrays that the garbage collector need not trace. */
 public final class Memtable {
-    static final int BYTES_PER_ROW = 170;
+    static final int BYTES_PER_ROW = 270;
+    /** A memtable that is no larger has room for a new tenant and a new name in every entry. */
+    private static final int SMALL_ROWS = 1024;
 
-    final NewNames names;
     final int capacity;
-    private final long[] slots;
-    private final long[] versions;
-    private final long[] events;
-    private final RowHash slotHash;
-    private final RowHash versionHash;
-    private final RowHash headHash;
-    private final RowHash eventHash;
-    private int slotCount;
-    private int eventCount;
-    /** Stored, so that the compiler keeps the reads whose cache misses are meant to overlap. */
-    @SuppressWarnings("UnusedVariable")
-    private int peeked;
+    final NewRows positions;
+    final NewRows ids;
+    final NewRows versions;
+    final NewRows heads;
+    final NewTenants tenants;
+    final NewNames names;
+    private final Keys keys;
     private volatile boolean recycled;
 
-    Memtable(int capacity) {
+    Memtable(Keys keys, int capacity) {
+        this.keys = keys;
         this.capacity = capacity;
-        names = new NewNames(capacity);
-        slots = new long[capacity * Section.SLOTS.words];
-        versions = new long[capacity * Section.VERSIONS.words];
-        events = new long[capacity * Section.EVENTS.words];
-        slotHash = new RowHash(slots, Section.SLOTS.words, 2);
-        versionHash = new RowHash(versions, Section.VERSIONS.words, 3);
-        headHash = new RowHash(versions, Section.VERSIONS.words, 2);
-        eventHash = new RowHash(events, Section.EVENTS.words, 2);
+        positions = new NewRows(Section.POSITIONS, capacity);
+        ids = new NewRows(Section.IDS, capacity);
+        versions = new NewRows(Section.VERSIONS, capacity);
+        heads = new NewRows(Section.HEADS, capacity);
+        tenants = new NewTenants(Math.max(capacity / 2, 2 * Math.min(capacity, SMALL_ROWS)));
+        names = new NewNames(Math.max(capacity / 2, Math.min(capacity, SMALL_ROWS)));
     }
 
     private Memtable(Memtable old) {
+        keys = old.keys;
         capacity = old.capacity;
+        positions = old.positions.recycle();
+        ids = old.ids.recycle();
+        versions = old.versions.recycle();
+        heads = old.heads.recycle();
+        tenants = old.tenants.recycle();
         names = old.names.recycle();
-        slots = old.slots;
-        versions = old.versions;
-        events = old.events;
-        slotHash = old.slotHash.clear();
-        versionHash = old.versionHash.clear();
-        headHash = old.headHash.clear();
-        eventHash = old.eventHash.clear();
     }
 
     /** An empty one in the same arrays. A reader of this one may then see anything, and must ask {@link #isRecycled}. */
@@ -57,125 +51,94 @@ public final class Memtable {
         return recycled;
     }
 
-    long rows() {
-        return slotCount + 2L * eventCount + names.count();
+    /** About what its files will hold. */
+    long words() {
+        return Section.ALL.stream().mapToLong(section -> (long) count(section) * section.words).sum();
     }
 
-    boolean fits(BatchSummary batch) {
-        return slotCount + batch.entries() <= capacity && eventCount + batch.events() <= capacity
-                && names.count() + batch.nameRows() <= capacity;
+    /** The least with which an empty one is sure to fit it. */
+    static int capacityFor(BatchSummary batch) {
+        return Math.max(Math.max(4 * batch.entries(), 2 * batch.nameRows()), batch.events());
     }
 
-    /** Whoever sees a name can find its head, and whoever sees a head its slot, versions and ids. */
-    void add(int incarnation, BatchSummary batch) {
-        long[] words = batch.words();
-        int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
-        for (int entry = 0; entry < batch.entries(); entry++) {
-            int from = entry * BatchSummary.ENTRY_WORDS;
-            long index = batch.firstIndex() + entry;
-            int at = slotCount * Section.SLOTS.words;
-            slots[at] = Section.firstSlotWord(incarnation, index);
-            slots[at + 1] = Section.secondSlotWord(incarnation, index);
-            System.arraycopy(words, from, slots, at + 2, Location.WORDS);
-            int own = from + Location.WORDS;
-            if (words[own + BatchSummary.VERSION_AT] >= 0) {
-                int count = fill(incarnation, index, words, own, keyAt);
-                keyAt += 2 * count;
-                if (count > 0) {
-                    peeked = slotHash.peek(slotCount) + versionHash.peek(eventCount) + eventHash.peek(eventCount)
-                            + headHash.peek(eventCount);
-                }
-                slotHash.put(slotCount++);
-                publish(count);
-                continue;
-            }
-            slotHash.put(slotCount++);
-            for (long left = -words[own + BatchSummary.VERSION_AT]; left > 0; left--) {
-                int count = fill(incarnation, index, words, keyAt, keyAt + BatchSummary.SECTION_WORDS);
-                keyAt += BatchSummary.SECTION_WORDS + 2 * count;
-                publish(count);
-            }
+    boolean fits(int entries, int events, int nameRows) {
+        return entries <= positions.room() && events <= ids.room() && 2 * entries <= tenants.room()
+                && nameRows <= names.room();
+    }
+
+    /** Takes one of some {@link Summaries}. Whoever sees a name can find its head, and whoever sees a head its position, versions and ids. */
+    void add(int incarnation, long index, long[] summary, int at) {
+        long place = Keys.place(incarnation, index);
+        int to = positions.next();
+        positions.words[to] = Keys.position(place);
+        System.arraycopy(summary, at, positions.words, to + 1, Location.WORDS);
+        positions.publish();
+        int next = at + Summaries.SECTIONS;
+        for (int left = Summaries.sections(summary, at); left > 0; left--) {
+            next = addSection(incarnation, place, summary, next);
         }
-        names.add(incarnation, batch.names());
+        addTenantAndNames(incarnation, index, summary, at);
     }
 
-    /** Writes the rows of the section that is described at {@code from}, and returns the number of its events. */
-    private int fill(int incarnation, long index, long[] words, int from, int keysAt) {
-        int count = (int) words[from + BatchSummary.EVENTS_AT];
-        for (int event = 0; event < count; event++) {
-            int at = (eventCount + event) * Section.VERSIONS.words;
-            versions[at] = words[from + BatchSummary.STREAM_AT];
-            versions[at + 1] = Section.secondWord(words[from + BatchSummary.STREAM_AT + 1], incarnation);
-            versions[at + 2] = words[from + BatchSummary.VERSION_AT] + event;
-            versions[at + 3] = index;
-
-            at = (eventCount + event) * Section.EVENTS.words;
-            events[at] = words[keysAt + 2 * event];
-            events[at + 1] = Section.secondWord(words[keysAt + 2 * event + 1], incarnation);
-            events[at + 2] = index;
+    /** Returns where the section's words end. */
+    private int addSection(int incarnation, long place, long[] summary, int at) {
+        long stream = keys.first(incarnation, summary[at], summary[at + 1]);
+        long version = summary[at + 2] - 1;
+        int end = at + Summaries.SECTION_WORDS + 2 * (int) summary[at + 3];
+        for (int key = at + Summaries.SECTION_WORDS; key < end; key += 2) {
+            addShort(ids, keys.id(incarnation, summary[key], summary[key + 1]), place);
+            addShort(versions, keys.version(stream, ++version), place);
         }
-        return count;
+        int to = heads.next();
+        heads.words[to] = stream;
+        heads.words[to + 1] = summary[at + 1];
+        heads.words[to + 2] = version;
+        heads.words[to + 3] = place;
+        heads.publish();
+        return end;
     }
 
-    long peekToAdd(int incarnation, BatchSummary batch) {
-        long[] words = batch.words();
-        long index = batch.firstIndex();
-        long stream = words[Location.WORDS + BatchSummary.STREAM_AT];
-        long streamEnd = Section.secondWord(words[Location.WORDS + BatchSummary.STREAM_AT + 1], incarnation);
-        int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
-        return slotHash.peek(Section.firstSlotWord(incarnation, index), Section.secondSlotWord(incarnation, index), 0)
-                + versionHash.peek(stream, streamEnd, words[Location.WORDS + BatchSummary.VERSION_AT])
-                + headHash.peek(stream, streamEnd, 0)
-                + eventHash.peek(words[keyAt], Section.secondWord(words[keyAt + 1], incarnation), 0);
+    private static void addShort(NewRows rows, long key, long place) {
+        int to = rows.next();
+        rows.words[to] = key;
+        rows.words[to + 1] = place;
+        rows.publish();
     }
 
-    private void publish(int eventsOfEntry) {
-        for (int event = 0; event < eventsOfEntry; event++) {
-            versionHash.put(eventCount);
-            eventHash.put(eventCount++);
+    /** The rows that an earlier release's files lack. */
+    void addTenantAndNames(int incarnation, long index, long[] summary, int at) {
+        if (Summaries.sections(summary, at) > 0) {
+            long low = summary[at + Summaries.TENANT_LOW];
+            tenants.add(keys.first(incarnation, summary[at + Location.OWNER], low), Keys.second(low, incarnation),
+                    index,
+                    summary, at + Summaries.TIMES);
+            tenants.add(TenantRows.ofAll(keys, incarnation), incarnation, index, summary, at + Summaries.TIMES);
         }
-        if (eventsOfEntry > 0) {
-            headHash.put(eventCount - 1);
+        for (int left = Summaries.nameRows(summary, at); left > 0; left--) {
+            names.add(incarnation, index, summary, at + Summaries.length(summary, at) - left * NameRows.WORDS);
         }
-    }
-
-    /** Copies out the row with this key; a version of {@link Long#MAX_VALUE} asks for the head. */
-    boolean find(Section section, long first, long second, long version, long[] row) {
-        RowHash hash = switch (section) {
-            case SLOTS -> slotHash;
-            case VERSIONS -> version == Long.MAX_VALUE ? headHash : versionHash;
-            case EVENTS -> eventHash;
-            case NAMES -> throw new IllegalArgumentException("names are scanned, not found");
-        };
-        int at = hash.find(first, second, version);
-        if (at >= 0) {
-            System.arraycopy(words(section), at, row, 0, section.words);
-        }
-        return at >= 0;
-    }
-
-    boolean isEmpty() {
-        return slotCount == 0;
     }
 
     int count(Section section) {
         return switch (section) {
-            case SLOTS -> slotCount;
-            case VERSIONS, EVENTS -> eventCount;
+            case POSITIONS -> positions.count();
+            case IDS, VERSIONS -> ids.count();
+            case HEADS -> heads.count();
+            case TENANTS -> tenants.count();
             case NAMES -> names.count();
+            default -> 0;
         };
     }
 
-    private long[] words(Section section) {
+    TableBuilder.Rows inOrder(Section section) {
         return switch (section) {
-            case SLOTS -> slots;
-            case VERSIONS -> versions;
-            case EVENTS -> events;
-            case NAMES -> throw new IllegalArgumentException("names are kept row by row");
+            case POSITIONS -> positions.inOrder();
+            case IDS -> ids.inOrder();
+            case VERSIONS -> versions.inOrder();
+            case HEADS -> heads.inOrder();
+            case TENANTS -> tenants.inOrder();
+            case NAMES -> names.inOrder();
+            default -> _ -> false;
         };
-    }
-
-    TableBuilder.Rows sorted(Section section) {
-        return section == Section.NAMES ? names.inOrder() : new SortedRows(section, words(section), count(section));
     }
 }

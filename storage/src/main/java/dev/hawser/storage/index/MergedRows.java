@@ -6,11 +6,12 @@ import java.util.List;
 /** One section of several tables, in order, without the rows of dropped replicas and trimmed entries. */
 final class MergedRows implements TableBuilder.Rows {
     private static final int READ_ROWS = 8 * TableLayout.GROUP_ROWS;
+    private static final long PLACE_MASK = 63;
 
     private final Section section;
     private final LiveRows live;
     private final Cursor[] cursors;
-    /** The first word of each open cursor's row, which nearly always decides. */
+    /** The top of each open cursor's first word, which mostly decides, and under it the cursor's place. */
     private final long[] firstWords;
     private int open;
 
@@ -50,14 +51,14 @@ final class MergedRows implements TableBuilder.Rows {
     }
 
     @Override
-    public boolean copyNext(SectionWriter writer) throws IOException {
+    public boolean copyNext(TableBuilder.Sink sink) throws IOException {
         if (open == 0) {
             return false;
         }
         int least = least();
         Cursor cursor = cursors[least];
         if (live.test(section, cursor.rows, cursor.at)) {
-            writer.add(cursor.rows, cursor.at);
+            sink.add(cursor.rows, cursor.at);
         }
         advance(least);
         return true;
@@ -69,10 +70,10 @@ final class MergedRows implements TableBuilder.Rows {
         for (int i = 1; i < open; i++) {
             first = Math.min(first, firstWords[i]);
         }
-        int least = -1;
+        int least = (int) (first & PLACE_MASK);
         for (int i = 0; i < open; i++) {
-            if (firstWords[i] == first && (least < 0
-                    || section.compare(cursors[i].rows, cursors[i].at, cursors[least].rows, cursors[least].at) < 0)) {
+            if (Long.compareUnsigned((firstWords[i] ^ first) - 1, PLACE_MASK) < 0
+                    && section.compare(cursors[i].rows, cursors[i].at, cursors[least].rows, cursors[least].at) < 0) {
                 least = i;
             }
         }
@@ -82,10 +83,10 @@ final class MergedRows implements TableBuilder.Rows {
     private void advance(int place) {
         Cursor cursor = cursors[place];
         if (cursor.advance()) {
-            firstWords[place] = cursor.rows[cursor.at];
+            firstWords[place] = (cursor.rows[cursor.at] & ~PLACE_MASK) | place;
         } else {
             cursors[place] = cursors[--open];
-            firstWords[place] = firstWords[open];
+            firstWords[place] = (firstWords[open] & ~PLACE_MASK) | place;
         }
     }
 }

@@ -4,7 +4,6 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -13,8 +12,7 @@ import java.util.Comparator;
  * under a key for the tenant and the bytes before them. So the rows make a trie, and nearly every name is one row.
  */
 final class NameRows {
-    static final long[] NONE = {};
-    static final int WORDS = Section.NAMES.words;
+    static final int WORDS = Section.NAMES.keyWords;
     static final Comparator<long[]> ORDER = Arrays::compare;
     private static final int PART_BYTES = 47;
     /** In a row's last byte, in place of its part's length. */
@@ -22,32 +20,37 @@ final class NameRows {
 
     private NameRows() {}
 
-    /** The rows of one name, end to end, without an incarnation. */
-    static long[] of(Id128 tenantId, String stream) {
-        byte[] name = stream.getBytes(StandardCharsets.UTF_8);
-        long[] rows = new long[Math.max(1, Math.ceilDiv(name.length, PART_BYTES)) * WORDS];
-        Id128 node = tenantId;
-        for (int at = 0, from = 0; at < rows.length; at += WORDS, from += PART_BYTES) {
-            long[] row = row(node, 0, name, from);
-            System.arraycopy(row, 0, rows, at, WORDS);
-            node = isContinued(row) ? child(node, part(row)) : node;
+    static int count(int nameBytes) {
+        return Math.max(1, Math.ceilDiv(nameBytes, PART_BYTES));
+    }
+
+    /** Writes the rows of one name end to end, without an incarnation. */
+    static void write(Id128 tenantId, byte[] bytes, int from, int end, long[] into, int to) {
+        writeRow(tenantId, bytes, from, end, into, to);
+        if (end - from > PART_BYTES) {
+            write(child(tenantId, Arrays.copyOfRange(bytes, from, from + PART_BYTES)), bytes, from + PART_BYTES, end,
+                    into, to + WORDS);
         }
-        return rows;
     }
 
     /** The row, under a node of the trie, for what the name has from an offset on. */
     static long[] row(Id128 node, int incarnation, byte[] name, int from) {
-        int left = name.length - from;
-        ByteBuffer part = ByteBuffer.allocate(PART_BYTES + 1).put(name, from, Math.min(left, PART_BYTES))
-                .put(PART_BYTES, (byte) Math.min(left, CONTINUED)).rewind();
         long[] row = new long[WORDS];
-        row[0] = node.high();
-        row[1] = Section.secondWord(node.low(), incarnation);
-        for (int word = 2; word < WORDS; word++) {
-            // Words are compared with their signs, and bytes without.
-            row[word] = part.getLong() ^ Long.MIN_VALUE;
-        }
+        writeRow(node, name, from, name.length, row, 0);
+        row[1] = Keys.second(row[1], incarnation);
         return row;
+    }
+
+    private static void writeRow(Id128 node, byte[] bytes, int from, int end, long[] into, int to) {
+        into[to] = node.high();
+        into[to + 1] = node.low();
+        // Words are compared with their signs, and bytes without.
+        Arrays.fill(into, to + 2, to + WORDS, Long.MIN_VALUE);
+        for (int at = 0; at < Math.min(end - from, PART_BYTES); at++) {
+            into[to + 2 + at / Long.BYTES] ^= Byte
+                    .toUnsignedLong(bytes[from + at]) << (Long.SIZE - Byte.SIZE * (at % Long.BYTES + 1));
+        }
+        into[to + WORDS - 1] |= Math.min(end - from, CONTINUED);
     }
 
     /** The least key above a row's. */

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A memtable's {@link NameRows}. The thread that adds them only keeps them: whoever needs their order sorts them. */
 final class NewNames implements NameScan.Source {
+    private static final int WORDS = Section.NAMES.words;
+
     /** End to end: a collection would have to copy rows that were objects, and the node would wait for it. */
     private final long[] added;
     private final AtomicInteger count = new AtomicInteger();
@@ -15,7 +17,7 @@ final class NewNames implements NameScan.Source {
     private int sortedCount;
 
     NewNames(int capacity) {
-        this(new long[capacity * NameRows.WORDS]);
+        this(new long[capacity * WORDS]);
     }
 
     private NewNames(long[] added) {
@@ -32,17 +34,16 @@ final class NewNames implements NameScan.Source {
         return count.get();
     }
 
-    boolean fits(long[] rows) {
-        return count.get() * NameRows.WORDS + rows.length <= added.length;
+    int room() {
+        return added.length / WORDS - count.getPlain();
     }
 
-    void add(int incarnation, long[] rows) {
-        for (int at = 0; at < rows.length; at += NameRows.WORDS) {
-            int to = count.get() * NameRows.WORDS;
-            System.arraycopy(rows, at, added, to, NameRows.WORDS);
-            added[to + 1] = Section.secondWord(rows[at + 1], incarnation);
-            count.setRelease(count.get() + 1);
-        }
+    void add(int incarnation, long index, long[] rows, int at) {
+        int to = count.getPlain() * WORDS;
+        System.arraycopy(rows, at, added, to, NameRows.WORDS);
+        added[to + 1] = Keys.second(rows[at + 1], incarnation);
+        added[to + NameRows.WORDS] = Keys.place(incarnation, index);
+        count.setRelease(count.getPlain() + 1);
     }
 
     @Override
@@ -58,7 +59,7 @@ final class NewNames implements NameScan.Source {
 
     private NavigableSet<long[]> catchUp() {
         for (int end = count.get(); sortedCount < end; sortedCount++) {
-            sorted.add(Arrays.copyOfRange(added, sortedCount * NameRows.WORDS, (sortedCount + 1) * NameRows.WORDS));
+            sorted.add(Arrays.copyOfRange(added, sortedCount * WORDS, sortedCount * WORDS + NameRows.WORDS));
         }
         return sorted;
     }

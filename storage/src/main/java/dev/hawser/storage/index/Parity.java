@@ -21,14 +21,16 @@ final class Parity {
 
     private final Disk disk;
     private final String file;
+    private final Disk.Mapping mapping;
     private final MemorySegment bytes;
     private final long start;
     private final int lineBytes;
     private final long stripeBytes;
 
-    Parity(Disk disk, TableLayout layout, MemorySegment bytes) {
+    Parity(Disk disk, TableLayout layout, Disk.Mapping mapping) {
         this.disk = disk;
-        this.bytes = bytes;
+        this.mapping = mapping;
+        bytes = mapping.bytes();
         file = layout.name();
         start = layout.sectionBytes();
         lineBytes = lineBytes(start);
@@ -53,6 +55,7 @@ final class Parity {
         long[] sum = new long[lineBytes / Long.BYTES];
         long[] line = new long[sum.length];
         long end = Math.min(start, (stripe + 1) * stripeBytes);
+        mapping.fetch(stripe * stripeBytes, end - stripe * stripeBytes);
         for (long at = stripe * stripeBytes; at < end; at += lineBytes) {
             int count = (int) Math.min(lineBytes, end - at) / Long.BYTES;
             MemorySegment.copy(bytes, TableSection.WORD, at, line, 0, count);

@@ -4,27 +4,38 @@ import dev.hawser.storage.disk.Checksums;
 import java.util.List;
 
 /**
- * The kinds of index row. A row is a fixed number of words and starts with its key. The first word is evenly
- * spread, and the low half of the second is the replica's incarnation.
+ * The kinds of index row. A row is a fixed number of words and starts with its key, whose first word is evenly spread.
+ * {@link Keys} makes the keys, and the <em>place</em> by which a row names an entry.
  */
 enum Section {
-    /** (incarnation, index) to a {@link Location}. */
-    SLOTS(10, 2),
-    /** (stream, incarnation, version) to an index. A stream's last row is its head. */
-    VERSIONS(4, 3),
-    /** (event id, incarnation) to an index. */
-    EVENTS(3, 2),
-    /** (tenant, incarnation, name), once for each stream. See {@link NameRows}. */
-    NAMES(8, 8);
+    /** Earlier releases wrote the first four. The low half of their second word is the replica's incarnation. */
+    OLD_SLOTS(10, 2, 20), OLD_VERSIONS(4, 3, 20), OLD_EVENTS(3, 2, 20), OLD_NAMES(8, 8, 20),
+    /** An entry's key, and its {@link Location}. */
+    POSITIONS(1 + Location.WORDS, 1, 64),
+    /** An event id's short key, and a place. Other ids may have the same key. */
+    IDS(2, 1, 20),
+    /** A stream's whole key, its last version, and a place. */
+    HEADS(4, 2, 20),
+    /** The short key of a stream's version, and a place. */
+    VERSIONS(2, 1, 20),
+    /** See {@link Stretches}. */
+    STRETCHES(3, 1, 20),
+    /** See {@link TenantRows}. */
+    TENANTS(7, 3, 20),
+    /** One of {@link NameRows}, and the place of the stream's first entry. */
+    NAMES(9, 8, 64);
 
     static final List<Section> ALL = List.of(values());
 
     final int words;
     final int keyWords;
+    /** The rows for each bucket of a file. */
+    final int bucketRows;
 
-    Section(int words, int keyWords) {
+    Section(int words, int keyWords, int bucketRows) {
         this.words = words;
         this.keyWords = keyWords;
+        this.bucketRows = bucketRows;
     }
 
     int compare(long[] left, int leftAt, long[] right, int rightAt) {
@@ -37,17 +48,28 @@ enum Section {
         return 0;
     }
 
-    /** Each 64 entries of a shard share a first word, so that a scan reads neighbouring rows. */
-    static long firstSlotWord(int incarnation, long index) {
-        return Checksums.mix((index >>> 6) + ((long) incarnation << 40));
+    /** What a filter takes its bits from. Neighbouring keys differ only in their lowest bits. */
+    long filterHash(long first) {
+        return this == VERSIONS ? Checksums.mix(first) : first;
     }
 
-    static long secondSlotWord(int incarnation, long index) {
-        return secondWord((index & 63) << 32, incarnation);
+    /** Whether a file has one row in place of several. */
+    boolean absorbs() {
+        return this == HEADS || this == TENANTS || this == NAMES;
     }
 
-    /** Keeps 96 bits of a key. Keys depend on a secret, so nobody can aim for a collision. */
-    static long secondWord(long keyLow, int incarnation) {
-        return (keyLow & 0xffffffff00000000L) | incarnation;
+    /** Makes {@code held} stand for the next row in order too, if it can. Both have the same first word. */
+    boolean absorb(long[] held, long[] rows, int at) {
+        if (this == TENANTS) {
+            return TenantRows.absorb(held, 0, rows, at);
+        } else if (compare(held, 0, rows, at) != 0) {
+            return false;
+        }
+        long place = rows[at + words - 1];
+        // A stream may have several sections in one entry.
+        if (place == held[words - 1] ? rows[at + 2] > held[2] : Keys.isLater(place, held[words - 1])) {
+            System.arraycopy(rows, at, held, 0, held.length);
+        }
+        return true;
     }
 }

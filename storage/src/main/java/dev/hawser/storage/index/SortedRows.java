@@ -1,12 +1,13 @@
 package dev.hawser.storage.index;
 
 import java.io.IOException;
-import java.util.Arrays;
 
 /** One section of a frozen memtable, in order of key. */
 final class SortedRows implements TableBuilder.Rows {
-    private static final int DIGIT_BITS = 10;
-    private static final long ROW_MASK = (1L << RowHash.ROW_BITS) - 1;
+    private static final int DIGIT_BITS = 11;
+    /** Two digits leave few rows tied by chance. */
+    private static final int FIRST_SHIFT = Long.SIZE - 2 * DIGIT_BITS;
+    private static final long ROW_MASK = (1L << NewRows.ROW_BITS) - 1;
     /** The rows lie all over the memtable. Fetched together, their cache misses overlap. */
     private static final int FETCHED_ROWS = 64;
 
@@ -25,13 +26,20 @@ final class SortedRows implements TableBuilder.Rows {
         for (int row = 0; row < count; row++) {
             keys[row] = ((words[row * section.words] ^ Long.MIN_VALUE) & ~ROW_MASK) | row;
         }
-        order = settleTies(radixSorted(keys));
+        long[] spare = new long[count];
+        order = radixSorted(keys, spare);
+        for (int from = 0, to = 1; from < count; from = to++) {
+            while (to < count && (order[to] ^ order[from]) >>> FIRST_SHIFT == 0) {
+                to++;
+            }
+            mergeSort(from, to, spare);
+        }
     }
 
-    private static long[] radixSorted(long[] keys) {
+    private static long[] radixSorted(long[] keys, long[] spare) {
         long[] from = keys;
-        long[] to = new long[keys.length];
-        for (int shift = RowHash.ROW_BITS; shift < Long.SIZE; shift += DIGIT_BITS) {
+        long[] to = spare;
+        for (int shift = FIRST_SHIFT; shift < Long.SIZE; shift += DIGIT_BITS) {
             int[] starts = new int[(1 << DIGIT_BITS) + 1];
             for (long key : from) {
                 starts[digit(key, shift) + 1]++;
@@ -53,33 +61,26 @@ final class SortedRows implements TableBuilder.Rows {
         return (int) (key >>> shift) & ((1 << DIGIT_BITS) - 1);
     }
 
-    /** Orders the rows whose first words have one top, and drops repeats, which names with a long beginning have. */
-    private long[] settleTies(long[] keys) {
-        int kept = 0;
-        for (int from = 0, to = 1; from < keys.length; from = to++) {
-            boolean ascending = true;
-            for (; to < keys.length && ((keys[to] ^ keys[from]) & ~ROW_MASK) == 0; to++) {
-                ascending = ascending && compare(keys[to - 1], keys[to]) < 0;
-            }
-            if (ascending) {
-                // As a stream's versions are, which arrive in order.
-                System.arraycopy(keys, from, keys, kept, to - from);
-                kept += to - from;
-                continue;
-            }
-            Long[] tied = Arrays.stream(keys, from, to).boxed().toArray(Long[]::new);
-            Arrays.sort(tied, this::compare);
-            for (int i = 0; i < tied.length; i++) {
-                if (i == 0 || section != Section.NAMES || compare(tied[i - 1], tied[i]) != 0) {
-                    keys[kept++] = tied[i];
-                }
+    private void mergeSort(int from, int to, long[] spare) {
+        if (to - from < 2) {
+            return;
+        }
+        int middle = (from + to) >>> 1;
+        mergeSort(from, middle, spare);
+        mergeSort(middle, to, spare);
+        // Positions and versions arrive in order.
+        if (compare(order[middle - 1], order[middle]) > 0) {
+            System.arraycopy(order, from, spare, from, middle - from);
+            for (int left = from, right = middle, at = from; left < middle; at++) {
+                order[at] = right == to || compare(spare[left], order[right]) <= 0 ? spare[left++] : order[right++];
             }
         }
-        return kept == keys.length ? keys : Arrays.copyOf(keys, kept);
     }
 
     private int compare(long key, long other) {
-        return section.compare(words, offset(key), words, offset(other));
+        return ((key ^ other) & ~ROW_MASK) != 0
+                ? Long.compareUnsigned(key, other)
+                : section.compare(words, offset(key), words, offset(other));
     }
 
     private int offset(long key) {
@@ -87,14 +88,14 @@ final class SortedRows implements TableBuilder.Rows {
     }
 
     @Override
-    public boolean copyNext(SectionWriter writer) throws IOException {
+    public boolean copyNext(TableBuilder.Sink sink) throws IOException {
         if (next == order.length) {
             return false;
         }
         if (next % FETCHED_ROWS == 0) {
             fetch(Math.min(FETCHED_ROWS, order.length - next));
         }
-        writer.add(fetched, next++ % FETCHED_ROWS * section.words);
+        sink.add(fetched, next++ % FETCHED_ROWS * section.words);
         return true;
     }
 

@@ -1,17 +1,49 @@
 package dev.hawser.storage.index;
 
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one index file in short steps, so that a long merge never holds up other background work. */
 final class TableBuilder {
+    /** Takes a copy of a row. */
+    interface Sink {
+        void add(long[] words, int at) throws IOException;
+    }
+
     /** Gives one section's rows in order. */
     interface Rows {
-        /** Adds the next row to the writer, unless it is dead. Returns false if none is left. */
-        boolean copyNext(SectionWriter writer) throws IOException;
+        /** Gives the next row to the sink, unless it is dead. Returns false if none is left. */
+        boolean copyNext(Sink sink) throws IOException;
+    }
+
+    /** Begins a folder's files, and numbers them. */
+    static final class Source {
+        long nextId;
+        private final Disk disk;
+        private final DiskState state;
+        private final long secret;
+
+        Source(Disk disk, DiskState state, long secret) {
+            this.disk = disk;
+            this.state = state;
+            this.secret = secret;
+        }
+
+        TableBuilder start(TableLayout.Kind kind, long rank, ToLongFunction<Section> mostRows,
+                Function<Section, Rows> source)
+                throws IOException {
+            long[] room = kind.sections().stream().mapToLong(mostRows).toArray();
+            TableLayout layout = new TableLayout(kind, nextId++, rank, room, room.clone());
+            if (!state.hasRoomFor(layout.fileBytes())) {
+                throw new Disk.FullException("no room for " + layout.name());
+            }
+            return new TableBuilder(disk, layout, secret, source);
+        }
     }
 
     private static final int STRIPES_PER_STEP = 32;
@@ -21,7 +53,7 @@ final class TableBuilder {
     private final long secret;
     private final Function<Section, Rows> source;
     private final Disk.Output output;
-    private final Iterator<Section> sections = Section.ALL.iterator();
+    private final Iterator<Section> sections;
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
     /** Once all rows are written. */
@@ -29,11 +61,13 @@ final class TableBuilder {
     private long stripesDone;
     private long steps;
 
-    TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source) throws IOException {
+    private TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source)
+            throws IOException {
         this.disk = disk;
         this.layout = layout;
         this.secret = secret;
         this.source = source;
+        sections = layout.sections().iterator();
         output = disk.open(layout.name(), Disk.Access.CACHED);
     }
 
@@ -41,27 +75,38 @@ final class TableBuilder {
         return steps;
     }
 
-    /** Copies so many rows, and returns the table if that completes it. */
+    /** Copies about so many words, and returns the table if that completes it. A failure abandons it. */
     @Nullable
-    IndexTable step(int mostRows) throws IOException {
+    IndexTable step(int words) throws IOException {
         steps++;
-        for (int copied = 0; copied < mostRows; copied++) {
+        try {
+            return copy(words) ? finish() : null;
+        } catch (IOException | IndexDamagedException | InternalError e) {
+            abandon();
+            throw e;
+        }
+    }
+
+    private boolean copy(int words) throws IOException {
+        for (int left = words; left > 0;) {
             if (writer == null || rows == null) {
                 if (!sections.hasNext()) {
-                    return finish();
+                    return true;
                 }
-                Section section = sections.next();
-                writer = new SectionWriter(output, layout, section, secret);
-                rows = source.apply(section);
+                writer = new SectionWriter(output, layout, sections.next(), secret);
+                rows = source.apply(writer.section);
             }
-            if (!rows.copyNext(writer)) {
+            while (left > 0 && rows.copyNext(writer)) {
+                left -= writer.section.words;
+            }
+            if (left > 0) {
                 writer.finish();
                 writer = null;
             }
         }
         // A large burst of dirty pages would delay the log's own syncs.
         output.sync();
-        return null;
+        return false;
     }
 
     private @Nullable IndexTable finish() throws IOException {
@@ -82,6 +127,7 @@ final class TableBuilder {
         return table;
     }
 
+    /** It may be called again. */
     void abandon() throws IOException {
         if (table != null) {
             table.close();

@@ -12,15 +12,39 @@ import java.util.regex.Pattern;
  * <p>A bucket is one cache line for about 20 keys: six words of Bloom filter, the number of its first row, and a check.
  * Rows come in fours, each four followed by a check.
  *
- * @param level how many merges its rows have been through
- * @param room by section, the rows that there is room for
- * @param rows by section, the rows that there are. A file of an earlier release ends before {@link Section#NAMES}.
+ * @param rank how many merges its rows have been through. For a file of positions, the id of the oldest file whose rows it has.
+ * @param room by section, the rows that its buckets were made for
+ * @param rows by section, the rows that there are. A file of the first releases ends before {@link Section#OLD_NAMES}.
  */
-public record TableLayout(long id, int level, long[] room, long[] rows) {
+public record TableLayout(Kind kind, long id, long rank, long[] room, long[] rows) {
+    /** Which sections a file has. */
+    public enum Kind {
+        /** Of an earlier release. Each section takes all of its room. */
+        OLD(Section.OLD_SLOTS, Section.OLD_NAMES), POSITIONS(Section.POSITIONS, Section.POSITIONS), KEYS(Section.IDS,
+                Section.NAMES);
+
+        static final List<Kind> ALL = List.of(values());
+
+        private final Section first;
+        private final Section last;
+
+        Kind(Section first, Section last) {
+            this.first = first;
+            this.last = last;
+        }
+
+        List<Section> sections() {
+            return Section.ALL.subList(first.ordinal(), last.ordinal() + 1);
+        }
+
+        int place(Section section) {
+            return section.ordinal() - first.ordinal();
+        }
+    }
+
     static final int FILTER_WORDS = 6;
     static final int BUCKET_BYTES = 64;
     static final int GROUP_ROWS = 4;
-    private static final int BUCKET_KEYS = 20;
     private static final Pattern NAME = Pattern.compile("index-[0-9]+");
 
     String name() {
@@ -32,24 +56,24 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
     }
 
     List<Section> sections() {
-        return Section.ALL.subList(0, room.length);
+        return kind.sections().subList(0, room.length);
     }
 
     long rows(Section section) {
-        return section.ordinal() < rows.length ? rows[section.ordinal()] : 0;
+        return kind.place(section) < rows.length ? rows[kind.place(section)] : 0;
     }
 
     private long room(Section section) {
-        return section.ordinal() < room.length ? room[section.ordinal()] : 0;
+        return kind.place(section) < room.length ? room[kind.place(section)] : 0;
     }
 
     /** One more bucket follows these, to say where the last one's rows end. */
     long buckets(Section section) {
-        return room(section) / BUCKET_KEYS + 1;
+        return room(section) / section.bucketRows + 1;
     }
 
     long bucketsAt(Section section) {
-        return section.ordinal() == 0 ? 0 : endOf(Section.ALL.get(section.ordinal() - 1));
+        return kind.place(section) == 0 ? 0 : endOf(Section.ALL.get(section.ordinal() - 1));
     }
 
     long rowsAt(Section section) {
@@ -57,7 +81,8 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
     }
 
     long endOf(Section section) {
-        long end = rowsAt(section) + Math.ceilDiv(room(section), GROUP_ROWS) * groupBytes(section);
+        long end = rowsAt(section)
+                + Math.ceilDiv(kind == Kind.OLD ? room(section) : rows(section), GROUP_ROWS) * groupBytes(section);
         return Math.ceilDiv(end, BUCKET_BYTES) * BUCKET_BYTES;
     }
 
@@ -79,8 +104,8 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
         return Math.unsignedMultiplyHigh(firstWord ^ Long.MIN_VALUE, buckets);
     }
 
-    static long filterBit(long firstWord, int filterWord) {
-        return 1L << (firstWord >>> (6 * filterWord));
+    static long filterBit(long hash, int filterWord) {
+        return 1L << (hash >>> (6 * filterWord));
     }
 
     /** What checks start from, so that bytes from another file or another place do not pass. */
@@ -89,22 +114,26 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
     }
 
     public void write(WireWriter out) {
-        out.number(room.length).number(id).number(level);
+        out.u8(kind.ordinal()).number(room.length).number(id).number(rank);
         for (int i = 0; i < room.length; i++) {
             out.number(room[i]).number(rows[i]);
         }
     }
 
     public static TableLayout read(WireReader in) {
-        return read(in, in.smallNumber());
+        return read(in, in.choice(Kind.ALL), in.smallNumber());
+    }
+
+    public static TableLayout readOld(WireReader in) {
+        return read(in, Kind.OLD, in.smallNumber());
     }
 
     public static TableLayout readWithoutNames(WireReader in) {
-        return read(in, Section.NAMES.ordinal());
+        return read(in, Kind.OLD, Kind.OLD.place(Section.OLD_NAMES));
     }
 
-    private static TableLayout read(WireReader in, int sections) {
-        TableLayout layout = new TableLayout(in.number(), in.smallNumber(), new long[sections], new long[sections]);
+    private static TableLayout read(WireReader in, Kind kind, int sections) {
+        TableLayout layout = new TableLayout(kind, in.number(), in.number(), new long[sections], new long[sections]);
         for (int i = 0; i < sections; i++) {
             layout.room[i] = in.number();
             layout.rows[i] = in.number();

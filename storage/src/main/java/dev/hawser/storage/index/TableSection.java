@@ -1,40 +1,53 @@
 package dev.hawser.storage.index;
 
+import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.disk.Disk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One section of a mapped index file. No answer rests on a word that has not passed its check. The file can change
  * under the mapping, so a word is used as it was read for the check, and never read again.
+ *
+ * <p>Unless a lookup {@code mayWait}, it throws {@link NotInMemoryException} instead of reading the disk.
  */
 final class TableSection {
     static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int BUCKET_WORDS = TableLayout.FILTER_WORDS + 1;
-    private static final long[] NO_WORDS = {};
+    /** The last steps of a search take one read of at most so much. */
+    private static final int SEARCH_BYTES = 8 << 10;
+    /** A reader that goes in order fetches so much at a time. */
+    private static final int WINDOW_BYTES = 128 << 10;
 
+    /** A checked copy of the buckets, while {@link Filters} has room for one. */
+    volatile Disk.@Nullable Mapping resident;
+    private final Section section;
     private final String file;
+    private final Disk.Mapping mapping;
     private final MemorySegment bytes;
     private final Parity parity;
     private final long seed;
     private final int rowWords;
-    private final boolean hasVersion;
     private final int groupBytes;
     private final long buckets;
     private final long bucketsAt;
     private final long rowsAt;
     private final long rows;
 
-    TableSection(TableLayout layout, Section section, MemorySegment bytes, Parity parity, long secret) {
+    TableSection(TableLayout layout, Section section, Disk.Mapping mapping, Parity parity, long secret) {
+        this.section = section;
         this.parity = parity;
-        this.bytes = bytes;
+        this.mapping = mapping;
+        bytes = mapping.bytes();
         file = layout.name();
         seed = layout.seed(secret);
         rowWords = section.words;
-        hasVersion = section.keyWords == 3;
         groupBytes = TableLayout.groupBytes(section);
         buckets = layout.buckets(section);
         bucketsAt = layout.bucketsAt(section);
@@ -46,148 +59,170 @@ final class TableSection {
         return rows;
     }
 
-    /** The unchecked last word of the bucket that {@link #find} will read. */
-    long peek(long first) {
-        return word(bucketAt(TableLayout.bucketOf(first, buckets)), BUCKET_WORDS);
+    long filterBytes() {
+        return rowsAt - bucketsAt;
     }
 
-    /** Copies out the last row with these two words whose version, if rows have one, is at most {@code version}. */
-    boolean find(long first, long second, long version, long[] row) {
-        long bucket = bucketAt(TableLayout.bucketOf(first, buckets));
-        while (true) {
-            long check = seed + bucket;
-            long missing = 0;
+    /** False only if no row has this first word. */
+    boolean mayHold(long first, boolean mayWait) {
+        Disk.Mapping copy = resident;
+        long bucket = bucketOf(first);
+        long bits = section.filterHash(first);
+        long missing = 0;
+        if (copy != null) {
+            MemorySegment filter = copy.bytes();
             for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
-                long bits = word(bucket, word);
-                check = Checksums.fold(check, bits);
-                missing |= TableLayout.filterBit(first, word) & ~bits;
+                missing |= TableLayout.filterBit(bits, word) & ~filter.get(WORD, bucket + (long) word * Long.BYTES);
             }
-            long start = word(bucket, TableLayout.FILTER_WORDS);
-            if (Checksums.fold(check, start) == word(bucket, BUCKET_WORDS)) {
-                return missing == 0 && search(bucket, start, first, second, version, row);
+        } else if (rows > 0) {
+            need(bucketsAt + bucket, 2L * TableLayout.BUCKET_BYTES, mayWait);
+            long[] filter = checkedBucket(bucket);
+            for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
+                missing |= TableLayout.filterBit(bits, word) & ~filter[word];
             }
-            mend(bucket, BUCKET_WORDS);
         }
+        return missing == 0 && rows > 0;
     }
 
-    private boolean search(long bucket, long start, long first, long second, long version, long[] row) {
-        copyChecked(bucket + TableLayout.BUCKET_BYTES, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
-        long end = row[0];
+    /** The number of the first row that begins with the key's words or greater ones. It and its neighbours are then in memory. */
+    long seek(long[] key, boolean mayWait) {
+        long start = firstRow(bucketOf(key[0]));
+        long end = firstRow(bucketOf(key[0]) + TableLayout.BUCKET_BYTES);
         long low = start;
-        for (long high = end; low < high;) {
+        long high = end;
+        for (boolean fetched = false; low < high || !fetched;) {
             long middle = (low + high) >>> 1;
-            long at = rowAt(middle);
-            if (isAfter(word(at, 0), word(at, 1), word(at, 2), first, second, version)) {
-                high = middle;
-            } else {
+            if (!fetched) {
+                fetched = groupAt(high) - groupAt(low) <= SEARCH_BYTES;
+                needRows(fetched ? low - 1 : middle, fetched ? high + 1 : middle, mayWait);
+            }
+            if (low < high && isBelow(rowAt(middle), key)) {
                 low = middle + 1;
+            } else {
+                high = middle;
             }
         }
         // The search read unchecked rows, but the two on either side of where it stopped prove the result.
-        if ((low < end && !copyAndCompare(low, first, second, version, row))
-                || (low > start && copyAndCompare(low - 1, first, second, version, row))) {
-            return search(bucket, start, first, second, version, row); // One has been mended since it misled the search.
+        if ((low < end && isBelow(checkedRow(low), key)) || (low > start && !isBelow(checkedRow(low - 1), key))) {
+            return seek(key, mayWait); // One has been mended since it misled the search.
         }
-        return low > start && row[0] == first && row[1] == second;
+        return low;
     }
 
-    /** Copies out a row, and returns whether it comes after the key. */
-    private boolean copyAndCompare(long number, long first, long second, long version, long[] row) {
-        copyRow(number, row);
-        return isAfter(row[0], row[1], row[2], first, second, version);
-    }
-
-    private boolean isAfter(long rowFirst, long rowSecond, long rowVersion, long first, long second, long version) {
-        if (rowFirst != first) {
-            return rowFirst > first;
+    private boolean isBelow(long rowAt, long[] key) {
+        for (int word = 0; word < key.length; word++) {
+            long value = word(rowAt, word);
+            if (value != key[word]) {
+                return value < key[word];
+            }
         }
-        return rowSecond != second ? rowSecond > second : hasVersion && rowVersion > version;
+        return false;
     }
 
-    /** For one thread's scan of whole rows. A seek just past the last row that it gave reads only the next. */
+    private static boolean isBelow(long[] row, long[] key) {
+        return Arrays.compare(row, 0, key.length, key, 0, key.length) < 0;
+    }
+
+    /** The row with this number, if there is one and it begins with so many of the key's words. */
+    long @Nullable [] row(long number, long[] key, int words) {
+        long[] row = number < 0 || number >= rows ? null : checkedRow(number);
+        return row != null && Arrays.equals(row, 0, words, key, 0, words) ? row : null;
+    }
+
+    /** The first row that begins with the key, or null. */
+    long @Nullable [] find(long[] key, boolean mayWait) {
+        return row(seek(key, mayWait), key, key.length);
+    }
+
+    /** In order, the rows at or above a key that have its first two words. */
+    Stream<long[]> from(long[] key) {
+        return mayHold(key[0], true)
+                ? LongStream.range(seek(key, true), rows).mapToObj(this::checkedRow)
+                        .takeWhile(row -> row[0] == key[0] && row[1] == key[1])
+                : Stream.empty();
+    }
+
+    /** For one thread's scan of names. A seek just past the last row that it gave reads only the next. */
     final class Cursor implements NameScan.Source {
         private long number;
         private long @Nullable [] last;
 
         @Override
         public long @Nullable [] ceiling(long[] key) {
-            long[] row = last != null && Arrays.compare(last, key) < 0 && number + 1 < rows ? row(++number) : null;
-            last = row != null && Arrays.compare(row, key) >= 0 ? row : seek(key);
-            return last != null && last[0] == key[0] && last[1] == key[1] ? last : null;
-        }
-
-        /** The least row at or above a key, whatever its first words, or null. */
-        long @Nullable [] atLeast(long[] key) {
-            long[] row = seek(key);
-            if (row != null) {
-                return row;
-            }
-            long next = firstRow(bucketAt(TableLayout.bucketOf(key[0], buckets) + 1));
-            return next < rows ? row(next) : null;
-        }
-
-        /** Looks only in the key's bucket. */
-        private long @Nullable [] seek(long[] key) {
-            long bucket = bucketAt(TableLayout.bucketOf(key[0], buckets));
-            long[] least = null;
-            for (long low = firstRow(bucket), high = firstRow(bucket + TableLayout.BUCKET_BYTES); low < high;) {
-                long middle = (low + high) >>> 1;
-                long[] row = row(middle);
-                if (Arrays.compare(row, key) < 0) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                    number = middle;
-                    least = row;
-                }
-            }
-            return least;
-        }
-
-        private long firstRow(long bucket) {
-            long[] word = new long[1];
-            copyChecked(bucket, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, word);
-            return word[0];
-        }
-
-        private long[] row(long at) {
-            long[] row = new long[rowWords];
-            copyRow(at, row);
-            return row;
+            boolean isNext = last != null && isBelow(last, key) && number + 1 < rows
+                    && !isBelow(checkedRow(number + 1), key);
+            number = isNext ? number + 1 : seek(key, true);
+            last = row(number, key, 2);
+            return last == null ? null : Arrays.copyOf(last, NameRows.WORDS);
         }
     }
 
-    private void copyRow(long number, long[] row) {
-        copyChecked(groupAt(number), groupWords(), (int) (number % TableLayout.GROUP_ROWS) * rowWords, rowWords, row);
+    void needRows(long first, long last, boolean mayWait) {
+        long from = groupAt(Math.max(first, 0));
+        need(from, groupAt(last) + groupBytes - from, mayWait);
+    }
+
+    /** One page needs no fetching: touching it reads just that. */
+    private void need(long at, long length, boolean mayWait) {
+        boolean inOnePage = at / Disk.Mapping.PAGE_BYTES == (at + length - 1) / Disk.Mapping.PAGE_BYTES;
+        if (!(mayWait && inOnePage) && !mapping.isCached(at, length)) {
+            if (!mayWait) {
+                throw new NotInMemoryException();
+            }
+            mapping.fetch(at, length);
+        }
+    }
+
+    private long firstRow(long bucket) {
+        Disk.Mapping copy = resident;
+        return copy == null
+                ? checkedBucket(bucket)[TableLayout.FILTER_WORDS]
+                : copy.bytes().get(WORD, bucket + TableLayout.FILTER_WORDS * Long.BYTES);
+    }
+
+    private long[] checkedBucket(long bucket) {
+        long[] words = new long[BUCKET_WORDS];
+        copyChecked(bucketsAt + bucket, BUCKET_WORDS, words, 0);
+        return words;
+    }
+
+    private long[] checkedRow(long number) {
+        long[] group = new long[groupWords()];
+        copyChecked(groupAt(number), group.length, group, 0);
+        int at = (int) (number % TableLayout.GROUP_ROWS) * rowWords;
+        return Arrays.copyOfRange(group, at, at + rowWords);
     }
 
     /** Fills {@code into} with whole groups from row {@code from} on, and returns how many rows that gave. */
     int readInOrder(long from, long[] into) {
         int count = (int) Math.min(into.length / rowWords, rows - from);
+        long window = groupAt(from + count) / WINDOW_BYTES;
+        if (count > 0 && (from == 0 || groupAt(from) / WINDOW_BYTES != window)) {
+            mapping.fetch(groupAt(from), (window + 1) * WINDOW_BYTES - groupAt(from));
+        }
         for (int row = 0; row < count; row += TableLayout.GROUP_ROWS) {
-            long at = groupAt(from + row);
-            while (!copyGroupIfSound(at, into, row * rowWords)) {
-                mend(at, groupWords());
-            }
+            copyChecked(groupAt(from + row), groupWords(), into, row * rowWords);
         }
         return count;
     }
 
-    private boolean copyGroupIfSound(long at, long[] into, int offset) {
-        MemorySegment.copy(bytes, WORD, at, into, offset, groupWords());
-        long check = seed + at;
-        for (int word = offset; word < offset + groupWords(); word++) {
-            check = Checksums.fold(check, into[word]);
+    /** The checked buckets from this many bytes into the filter on, as far as one window goes. */
+    long[] readBuckets(long from) {
+        long[] words = new long[(int) Math.min(WINDOW_BYTES, filterBytes() - from) / Long.BYTES];
+        mapping.fetch(bucketsAt + from, (long) words.length * Long.BYTES);
+        for (int word = 0; word < words.length; word += BUCKET_WORDS + 1) {
+            copyChecked(bucketsAt + from + (long) word * Long.BYTES, BUCKET_WORDS, words, word);
         }
-        return check == word(at, groupWords());
+        return words;
     }
 
     void checkAll() {
-        for (long bucket = 0; bucket <= buckets; bucket++) {
-            copyChecked(bucketAt(bucket), BUCKET_WORDS, 0, 0, NO_WORDS);
+        for (long done = 0; done < filterBytes();) {
+            done += (long) readBuckets(done).length * Long.BYTES;
         }
-        for (long row = 0; row < rows; row += TableLayout.GROUP_ROWS) {
-            copyChecked(groupAt(row), groupWords(), 0, 0, NO_WORDS);
+        long[] groups = new long[8 * groupWords()];
+        for (long row = 0; row < rows;) {
+            row += readInOrder(row, groups);
         }
     }
 
@@ -203,33 +238,26 @@ final class TableSection {
         return TableLayout.GROUP_ROWS * rowWords;
     }
 
-    private long bucketAt(long bucket) {
-        return bucketsAt + bucket * TableLayout.BUCKET_BYTES;
+    /** How far into the filter the key's bucket is. */
+    private long bucketOf(long first) {
+        return TableLayout.bucketOf(first, buckets) * TableLayout.BUCKET_BYTES;
     }
 
-    /** Copies {@code count} of the words that one check covers, after the first {@code skip}. */
-    private void copyChecked(long at, int words, int skip, int count, long[] into) {
-        while (!copyIfSound(at, words, skip, count, into)) {
-            mend(at, words);
-        }
-    }
-
-    private boolean copyIfSound(long at, int words, int skip, int count, long[] into) {
-        long check = seed + at;
-        for (int word = 0; word < words; word++) {
-            long value = word(at, word);
-            check = Checksums.fold(check, value);
-            if (word >= skip && word < skip + count) {
-                into[word - skip] = value;
-            }
-        }
-        return check == word(at, words);
-    }
-
-    private void mend(long at, int words) {
-        if (!parity.mend(at, words + 1, () -> copyIfSound(at, words, 0, 0, NO_WORDS))) {
+    /** Copies the words that one check covers. */
+    private void copyChecked(long at, int words, long[] into, int offset) {
+        if (!copyIfSound(at, words, into, offset)
+                && !parity.mend(at, words + 1, () -> copyIfSound(at, words, into, offset))) {
             throw new IndexDamagedException(file);
         }
+    }
+
+    private boolean copyIfSound(long at, int words, long[] into, int offset) {
+        MemorySegment.copy(bytes, WORD, at, into, offset, words);
+        long check = seed + at;
+        for (int word = offset; word < offset + words; word++) {
+            check = Checksums.fold(check, into[word]);
+        }
+        return check == word(at, words);
     }
 
     private long word(long at, int word) {

@@ -45,7 +45,7 @@ public final class Background {
     private final Patches patches;
     private final Log log;
     private final Scrubber scrubber;
-    private final Namer namer;
+    private final Backfiller backfiller;
     private final List<Job> jobs;
     private final SerialTask task;
     private final AtomicBoolean ticked = new AtomicBoolean();
@@ -62,12 +62,13 @@ public final class Background {
         mender = new Mender(disk, files, log, recovered, this::wake);
         compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
         scrubber = new Scrubber(disk, files, log, settings, mender);
-        namer = new Namer(log, recovered, mender);
+        backfiller = new Backfiller(log, recovered, mender);
         jobs = List.of(new Job(() -> indexer.writeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
                 new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
                 new Job(() -> indexer.mergeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
-                new Job(() -> Urgency.REDUNDANCY, mender::step), new Job(this::urgencyOfCompaction, compactor::step),
-                new Job(() -> Urgency.MOVE, namer::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
+                new Job(() -> Urgency.INDEX, indexer::filterStep), new Job(() -> Urgency.REDUNDANCY, mender::step),
+                new Job(this::urgencyOfCompaction, compactor::step),
+                new Job(() -> Urgency.MOVE, backfiller::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);
     }
 
@@ -132,7 +133,7 @@ public final class Background {
             mender.onTick();
             compactor.onTick();
             scrubber.onTick();
-            namer.onTick();
+            backfiller.onTick();
         }
         for (Job job : jobs) {
             try {

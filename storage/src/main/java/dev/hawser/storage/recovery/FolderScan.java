@@ -142,7 +142,7 @@ public final class FolderScan {
 
     /** A first pass, which decodes no run, learns which replicas are dropped later on. */
     private void readOutline() throws IOException {
-        Replay replay = new Replay(outline, new Index(1), Map.of(), (_, _) -> {});
+        Replay replay = new Replay(outline, new Index(0, StoreSettings.TINY), Map.of(), (_, _) -> {});
         Losses losses = scan(record -> {
             if (record.kind().holdsEntries()) {
                 outline.adopt(record.shard(), record.incarnation());

@@ -16,6 +16,7 @@ import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.Backlog;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.IndexDamagedException;
 import dev.hawser.storage.log.LogFiles;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,19 +49,20 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
     public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings,
             Predicate<SealedBatch> isIntact) throws IOException {
         files.settle();
-        Manifest manifest = Manifest.load(disk, files.identity());
+        AtomicBoolean whole = new AtomicBoolean(true);
+        Manifest manifest = Manifest.load(disk, files.identity(), spilled -> readBack(spilled, files, whole));
         long knownDurable = manifest == null ? 0 : manifest.catalog().address();
-        if (manifest != null && files.stillHolds(manifest.segments())) {
+        if (manifest != null && whole.get() && files.stillHolds(manifest.segments())) {
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
-                return new Attempt(disk, files, settings, indexer, withNames(manifest, files), Map.of())
+                return new Attempt(disk, files, settings, indexer, manifest, Map.of())
                         .run(knownDurable, isIntact);
             } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
         }
         Manifest.delete(disk);
-        Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of(), null);
+        Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of(), Backlog.NONE);
         try {
             Attempt first = new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
                     Map.of());
@@ -76,17 +79,13 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         }
     }
 
-    /** An earlier release's uncommitted runs lack their streams' names, and are in no file in which to look for them. */
-    private static Manifest withNames(Manifest manifest, LogFiles files) {
-        if (manifest.namesFrom() == null) {
-            return manifest;
+    private static BatchSummary readBack(BatchSummary spilled, LogFiles files, AtomicBoolean whole) {
+        try {
+            return new BatchReader(files.identity().cluster(), new LogReader(files)).whole(0, spilled);
+        } catch (DamagedException e) {
+            whole.set(false);
+            return spilled;
         }
-        BatchReader batches = new BatchReader(files.identity().cluster(), new LogReader(files));
-        Catalog.Image catalog = manifest.catalog().withBatches(
-                (shard, batch) -> batch.isControl() || batch.isSpilled()
-                        ? batch
-                        : batches.whole(shard, batch.spilled()));
-        return new Manifest(catalog, manifest.tables(), manifest.segments(), manifest.namesFrom());
     }
 
     private static final class Attempt {

@@ -1,6 +1,7 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
@@ -49,7 +50,8 @@ final class ScanLane {
         this.mostHeldBytes = mostHeldBytes;
         this.gaps = gaps;
         this.visitor = visitor;
-        replay = new Replay(catalog, new Index(1), starts, (_, batch) -> visitor.run(take(batch.address()), true));
+        replay = new Replay(catalog, new Index(0, StoreSettings.TINY), starts,
+                (_, batch) -> visitor.run(take(batch.address()), true));
     }
 
     Optional<Failure> attempt(Consumer<ScanLane> step) {

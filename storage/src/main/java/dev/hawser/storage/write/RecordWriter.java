@@ -18,6 +18,7 @@ import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
+import dev.hawser.storage.index.Summaries;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.maintenance.Background;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns writes into log records, and keeps the catalog and the memtable in step. For the event loop. */
 public final class RecordWriter {
     private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
+    private static final int QUIET_TICKS = 5;
 
     private final Log log;
     private final Catalog catalog;
@@ -40,9 +42,11 @@ public final class RecordWriter {
     private final DiskState state;
     private final StoreSettings settings;
     private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
+    private final Summaries summaries = new Summaries();
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
-    private boolean trimmedSinceFreeze;
+    private long trimmedSinceFreeze;
+    private int ticksSinceTrim;
     /** The block whose seal was stored last, and where. */
     private @Nullable BlockSeal storedSeal;
     private long sealAddress;
@@ -118,7 +122,7 @@ public final class RecordWriter {
             BatchCodec.writeReference(sealAddress, entry, scratch);
             place = appendEntries(LogRecord.Kind.ENTRY, replica, 0);
         }
-        catalog.add(replica, BatchSummary.of(block, entry, place, offset), place.address() + place.bytes());
+        catalog.add(replica, BatchSummary.of(block, entry, place, offset, summaries), place.address() + place.bytes());
     }
 
     private void storeOnce(BlockSeal seal) {
@@ -155,7 +159,6 @@ public final class RecordWriter {
             replicas[at] = catalog.replica(shards[at]);
         }
         ReadAhead.of(replicas, StoredReplica.DEPTHS, StoredReplica::peek);
-        ReadAhead.of(replicas, 1, (replica, _) -> replica.peekAtRows(indexer.index));
     }
 
     public void commit(int shard, long index) {
@@ -177,7 +180,7 @@ public final class RecordWriter {
     /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
     private void freeze(@Nullable BatchSummary next) {
         frozenAt = log.boundary();
-        trimmedSinceFreeze = false;
+        trimmedSinceFreeze = 0;
         indexer.freeze(next, catalog.image(frozenAt));
         log.flush();
         background.wake();
@@ -194,8 +197,9 @@ public final class RecordWriter {
                 "a certificate covers all that is trimmed");
         // A replay that has not committed the base's end starts the log afresh.
         logCommit(replica);
+        trimmedSinceFreeze += Math.max(1, stored.trimmed().index() - replica.trimmedIndex());
+        ticksSinceTrim = 0;
         logBase(replica, stored);
-        trimmedSinceFreeze = true;
     }
 
     private void logBase(StoredReplica replica, StoredBase stored) {
@@ -253,8 +257,10 @@ public final class RecordWriter {
             }
             replica.commitAtLastTick = replica.committedIndex();
         }
-        // The index gives up only rows that a snapshot has as trimmed, and a full disk gets no appends to bring one.
-        boolean freesIndex = trimmedSinceFreeze && state.isShortOfSpace() && !indexer.hasFrozen();
+        // The index gives up only rows that a snapshot has as trimmed, and a full or idle node gets no appends to bring one.
+        boolean trimsHavePaused = ++ticksSinceTrim > QUIET_TICKS && trimmedSinceFreeze > settings.memtableEvents() / 8;
+        boolean freesIndex = (trimsHavePaused || (trimmedSinceFreeze > 0 && state.isShortOfSpace()))
+                && !indexer.hasFrozen();
         if (background.compactor.takeManifestRequest() || freesIndex
                 || log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);

@@ -45,6 +45,7 @@ public final class SimulatedDisk {
     private int mostFiles = Integer.MAX_VALUE;
     private long changesLeft = Long.MAX_VALUE;
     private int mounts;
+    private int lastMount;
     private boolean failNextSync;
     private boolean stalled;
 
@@ -54,7 +55,13 @@ public final class SimulatedDisk {
 
     public synchronized Disk mount() {
         kill();
+        lastMount = mounts;
         return new SimulatedMount(this, mounts);
+    }
+
+    /** Whether the process that mounted it last is still alive. */
+    public synchronized boolean isMounted() {
+        return lastMount == mounts;
     }
 
     /** The process dies. What it wrote stays visible, and still unsynced. */

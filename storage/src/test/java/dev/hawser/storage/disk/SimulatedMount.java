@@ -53,16 +53,23 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
     @Override
     public Mapping map(String name) throws IOException {
         SimulatedFile file = disk.find(mount, name);
-        MemorySegment bytes = MemorySegment.ofArray(file.bytes()).asSlice(0, file.size());
-        return new Mapping() {
-            @Override
-            public MemorySegment bytes() {
-                return bytes;
-            }
+        return new Memory(MemorySegment.ofArray(file.bytes()).asSlice(0, file.size()));
+    }
 
-            @Override
-            public void close() {}
-        };
+    @Override
+    public Mapping memory(long bytes) {
+        return new Memory(MemorySegment.ofArray(new byte[(int) bytes]));
+    }
+
+    /** A quarter of all parts are never cached, not even after they have been read. */
+    private record Memory(MemorySegment bytes) implements Mapping {
+        @Override
+        public boolean isCached(long offset, long length) {
+            return Checksums.mix(offset + bytes.byteSize()) % 4 != 0;
+        }
+
+        @Override
+        public void close() {}
     }
 
     @Override

@@ -1,0 +1,170 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.storage.Store;
+import java.lang.invoke.VarHandle;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a lookup searches, at one moment. Only the first memtable changes. */
+final class IndexView {
+    /** All lists are newest first. */
+    final List<Memtable> memtables;
+    final List<IndexTable> tables;
+    /** Those with filters: the files of keys, and then an earlier release's. */
+    final List<IndexTable> searched;
+    final Backlog backlog;
+    private final List<List<IndexTable>> byKind;
+    private final IndexView withoutFiles;
+    private final TableSection[] heads;
+    private final TableSection[] ids;
+    private final TableSection[] versions;
+    private final TableSection[] stretches;
+
+    IndexView(List<Memtable> memtables, List<IndexTable> tables, Backlog backlog) {
+        this.memtables = List.copyOf(memtables);
+        this.tables = List.copyOf(tables);
+        this.backlog = backlog;
+        byKind = TableLayout.Kind.ALL.stream()
+                .map(kind -> tables.stream().filter(table -> table.layout.kind() == kind).toList()).toList();
+        searched = Stream.concat(tables(TableLayout.Kind.KEYS).stream(), tables(TableLayout.Kind.OLD).stream())
+                .toList();
+        heads = sections(Section.HEADS);
+        ids = sections(Section.IDS);
+        versions = sections(Section.VERSIONS);
+        stretches = sections(Section.STRETCHES);
+        withoutFiles = tables.isEmpty() ? this : withTables(List.of());
+    }
+
+    /** One that has at least the replica's entries after this index: without its files, if it can do so. */
+    IndexView after(int incarnation, long index) {
+        for (int i = 0; index > 0 && i < memtables.size(); i++) {
+            if (memtables.get(i).positions.newest(Keys.position(Keys.place(incarnation, index + 1))) >= 0) {
+                return withoutFiles;
+            }
+        }
+        return this;
+    }
+
+    private TableSection[] sections(Section section) {
+        return tables(TableLayout.Kind.KEYS).stream().map(table -> table.section(section)).toArray(TableSection[]::new);
+    }
+
+    List<IndexTable> tables(TableLayout.Kind kind) {
+        return byKind.get(kind.ordinal());
+    }
+
+    IndexView withBacklog(Backlog left) {
+        return new IndexView(memtables, tables, left);
+    }
+
+    IndexView withTables(List<IndexTable> all) {
+        return new IndexView(memtables, all, backlog);
+    }
+
+    /** With the files that now hold a memtable's rows. */
+    IndexView withWritten(Memtable memtable, List<IndexTable> files) {
+        return new IndexView(memtables.stream().filter(each -> !each.equals(memtable)).toList(),
+                Stream.concat(files.stream(), tables.stream()).toList(), backlog);
+    }
+
+    /** Whether all that was read from its memtables until now is true. */
+    boolean isIntact() {
+        VarHandle.acquireFence();
+        // They are recycled oldest first.
+        return !memtables.getLast().isRecycled();
+    }
+
+    /** {@code near} is any index of the replica's log. */
+    Store.@Nullable Head head(long first, long low, long near, boolean mayWait) {
+        for (int i = 0; i < memtables.size(); i++) {
+            NewRows rows = memtables.get(i).heads;
+            for (int at = rows.newest(first); at >= 0; at = rows.before(at)) {
+                if (rows.words[at + 1] == low) {
+                    return new Store.Head(rows.words[at + 2], Keys.index(rows.words[at + 3], near));
+                }
+            }
+        }
+        for (TableSection section : heads) {
+            long[] row = section.mayHold(first, mayWait) ? section.find(new long[]{first, low}, mayWait) : null;
+            if (row != null) {
+                return new Store.Head(row[2], Keys.index(row[3], near));
+            }
+        }
+        return null;
+    }
+
+    /** The greatest index under {@code below} that a row of ids or versions with this short key names, or 0. */
+    long candidate(Section kind, long key, int incarnation, long near, long below, boolean mayWait) {
+        for (int i = 0; i < memtables.size(); i++) {
+            NewRows rows = kind == Section.IDS ? memtables.get(i).ids : memtables.get(i).versions;
+            for (int at = rows.newest(key); at >= 0; at = rows.before(at)) {
+                long index = indexIfBelow(rows.words[at + 1], incarnation, near, below);
+                if (index != 0) {
+                    return index;
+                }
+            }
+        }
+        long greatest = 0;
+        for (TableSection section : kind == Section.IDS ? ids : versions) {
+            if (greatest == 0 && section.mayHold(key, mayWait)) {
+                long[] wanted = {key};
+                long number = section.seek(wanted, mayWait);
+                for (long[] row; (row = section.row(number++, wanted, 1)) != null;) {
+                    greatest = Math.max(greatest, indexIfBelow(row[1], incarnation, near, below));
+                }
+            }
+        }
+        return greatest;
+    }
+
+    private static long indexIfBelow(long place, int incarnation, long near, long below) {
+        long index = Keys.index(place, near);
+        return Keys.incarnation(place) == incarnation && index < below ? index : 0;
+    }
+
+    @Nullable
+    Location locate(int incarnation, long index, boolean mayWait) {
+        long key = Keys.position(Keys.place(incarnation, index));
+        for (Memtable memtable : memtables) {
+            int at = memtable.positions.newest(key);
+            if (at >= 0) {
+                return Location.read(memtable.positions.words, at + 1, index);
+            }
+        }
+        long[] wanted = {Stretches.key(key)};
+        for (TableSection section : stretches) {
+            long number = section.mayHold(wanted[0], mayWait) ? section.seek(wanted, mayWait) : -1;
+            for (long[] stretch; (stretch = section.row(number++, wanted, 1)) != null;) {
+                if (Stretches.rowOf(stretch, key) >= 0) {
+                    long[] row = position(stretch[1], Stretches.rowOf(stretch, key), new long[]{key}, mayWait);
+                    return row == null ? null : Location.read(row, 1, index);
+                }
+            }
+        }
+        return null;
+    }
+
+    private long @Nullable [] position(long file, long number, long[] key, boolean mayWait) {
+        List<IndexTable> files = tables(TableLayout.Kind.POSITIONS);
+        int low = 0;
+        for (int high = files.size(); low < high;) {
+            int middle = (low + high) >>> 1;
+            if (files.get(middle).layout.rank() > file) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        if (low == files.size()) {
+            return null;
+        }
+        TableSection section = files.get(low).section(Section.POSITIONS);
+        if (files.get(low).layout.id() != file) {
+            // It has been written again, and the row has moved.
+            return section.mayHold(key[0], mayWait) ? section.find(key, mayWait) : null;
+        }
+        section.needRows(number, number, mayWait);
+        return section.row(number, key, 1);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.hawser.storage.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Writes a frozen memtable in short steps: a file of positions, and then a file of keys. */
+final class MemtableWriter {
+    /** The files that are complete. */
+    final List<IndexTable> written = new ArrayList<>();
+    private final Memtable memtable;
+    private final TableBuilder.Source builders;
+    private final Stretches stretches;
+    private TableBuilder builder;
+    private long steps;
+
+    MemtableWriter(Memtable memtable, TableBuilder.Source builders) throws IOException {
+        this.memtable = memtable;
+        this.builders = builders;
+        stretches = new Stretches(builders.nextId, memtable.positions.count());
+        builder = memtable.positions.count() == 0
+                ? startKeys()
+                : builders.start(TableLayout.Kind.POSITIONS, builders.nextId, memtable::count, _ -> positions());
+    }
+
+    private TableBuilder.Rows positions() {
+        TableBuilder.Rows rows = memtable.inOrder(Section.POSITIONS);
+        return sink -> rows.copyNext((words, at) -> {
+            stretches.add(words[at]);
+            sink.add(words, at);
+        });
+    }
+
+    private TableBuilder startKeys() throws IOException {
+        return builders.start(TableLayout.Kind.KEYS, 0,
+                section -> section == Section.STRETCHES ? stretches.count() : memtable.count(section),
+                section -> section == Section.STRETCHES ? stretches : memtable.inOrder(section));
+    }
+
+    long steps() {
+        return steps;
+    }
+
+    Stream<TableLayout> layouts() {
+        return Stream.concat(Stream.of(builder.layout), written.stream().map(table -> table.layout));
+    }
+
+    /** Returns whether all is written. After a failure it has left no file, and is of no more use. */
+    boolean step(int words) throws IOException {
+        steps++;
+        try {
+            IndexTable table = builder.step(words);
+            if (table != null) {
+                written.add(table);
+                if (table.layout.kind() == TableLayout.Kind.KEYS) {
+                    return true;
+                }
+                builder = startKeys();
+            }
+            return false;
+        } catch (IOException | IndexDamagedException | InternalError e) {
+            abandon();
+            throw e;
+        }
+    }
+
+    void abandon() throws IOException {
+        builder.abandon();
+        for (IndexTable table : written) {
+            table.delete();
+        }
+    }
+}

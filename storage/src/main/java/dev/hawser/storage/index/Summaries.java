@@ -1,0 +1,144 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.api.Limits;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BodyLayout;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventsBody;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * All that the index needs of some entries, in one array and with no payload. Each entry's <em>summary</em> stands alone, so
+ * it may be copied anywhere until {@link Index#add(int, long, long[], int)} takes it. One thread may use this again and again.
+ *
+ * <p>A summary is a {@link Location}, and the words named here. Then, for each section, come its stream's key, its first
+ * version, the number of its events and their keys. Last come the {@link NameRows} of the streams that begin.
+ */
+public final class Summaries {
+    static final int TENANT_LOW = Location.WORDS;
+    /** The least and the greatest, and then the usage. */
+    static final int TIMES = TENANT_LOW + 1;
+    private static final int COUNTS = TIMES + 3;
+    static final int SECTIONS = COUNTS + 1;
+    static final int SECTION_WORDS = 4;
+    private static final int COUNT_BITS = 20;
+    private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+    private static final byte[] RESERVED = Limits.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
+
+    private final BodyLayout layout = new BodyLayout();
+    private long[] words = new long[32];
+    private int size;
+
+    /** It is replaced as it grows. */
+    public long[] words() {
+        return words;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Forgets all, and leaves so many words at the start for the caller. */
+    public void reset(int kept) {
+        size = 0;
+        extend(kept);
+    }
+
+    /** Adds an entry that is stored at this {@link Location}, and returns where its summary starts. */
+    public int add(Block block, int entry, long address, int offset, int length) {
+        block.lay(entry, layout);
+        int at = extend(SECTIONS);
+        System.arraycopy(block.hashes(), entry * Location.HASH_WORDS, words, at, Location.HASH_WORDS);
+        Location.writeAfterHash(words, at, block.term(entry), layout.tenantId().high(), address, offset, length);
+        words[at + TENANT_LOW] = layout.tenantId().low();
+        addTimes(block.bytes(), at);
+        long usage = 0;
+        for (int section = 0; section < layout.sections(); section++) {
+            int events = block.events(entry, section);
+            int to = extend(SECTION_WORDS + 2 * events);
+            Id128 stream = block.streamKey(entry, section);
+            words[to] = stream.high();
+            words[to + 1] = stream.low();
+            words[to + 2] = layout.firstVersion(section);
+            words[to + 3] = events;
+            block.copyEventKeys(entry, section, words, to + SECTION_WORDS);
+            usage += isReserved(block.bytes(), section) ? 0 : TenantRows.usage(events, layout.dataBytes(section));
+        }
+        long nameRows = addNames(block.bytes());
+        words[at + TIMES + 2] = usage;
+        words[at + COUNTS] = (nameRows << COUNT_BITS | layout.events()) << COUNT_BITS | layout.sections();
+        return at;
+    }
+
+    int add(Entry entry, long address, int offset, int length) {
+        if (entry.body() instanceof EventsBody) {
+            return add(Block.of(Hash.ZERO, List.of(entry)), 0, address, offset, length);
+        }
+        int at = extend(SECTIONS);
+        Arrays.fill(words, at, size, 0);
+        new Location(entry.position(), entry.body().owner().high(), address, offset, length).write(words, at);
+        return at;
+    }
+
+    private void addTimes(byte[] bytes, int at) {
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int event = 0; event < layout.events(); event++) {
+            long millis = layout.occurredMillis(bytes, event);
+            least = Math.min(least, millis);
+            greatest = Math.max(greatest, millis);
+        }
+        words[at + TIMES] = least;
+        words[at + TIMES + 1] = greatest;
+    }
+
+    private boolean isReserved(byte[] bytes, int section) {
+        int from = layout.streamTextAt(bytes, section);
+        return bytes[from] == RESERVED[0]
+                && Arrays.equals(bytes, from, Math.min(from + RESERVED.length, layout.streamEnd(section)),
+                        RESERVED, 0, RESERVED.length);
+    }
+
+    private int addNames(byte[] bytes) {
+        int before = size;
+        for (int section = 0; section < layout.sections(); section++) {
+            if (layout.firstVersion(section) == 1) {
+                int from = layout.streamTextAt(bytes, section);
+                int to = extend(NameRows.count(layout.streamEnd(section) - from) * NameRows.WORDS);
+                NameRows.write(layout.tenantId(), bytes, from, layout.streamEnd(section), words, to);
+            }
+        }
+        return (size - before) / NameRows.WORDS;
+    }
+
+    private int extend(int count) {
+        size += count;
+        if (size > words.length) {
+            words = Arrays.copyOf(words, Math.max(size, 2 * words.length));
+        }
+        return size - count;
+    }
+
+    static int sections(long[] words, int at) {
+        return (int) words[at + COUNTS] & COUNT_MASK;
+    }
+
+    /** 0 only for a control entry. */
+    public static int events(long[] words, int at) {
+        return (int) (words[at + COUNTS] >>> COUNT_BITS) & COUNT_MASK;
+    }
+
+    static int nameRows(long[] words, int at) {
+        return (int) (words[at + COUNTS] >>> (2 * COUNT_BITS));
+    }
+
+    /** The words of the summary that starts there. */
+    public static int length(long[] words, int at) {
+        return SECTIONS + sections(words, at) * SECTION_WORDS + 2 * events(words, at)
+                + nameRows(words, at) * NameRows.WORDS;
+    }
+}
