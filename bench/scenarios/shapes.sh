@@ -15,6 +15,7 @@ scenario_skewed_appends() { SKEW=1 READS=0 steady "$CAPACITY"; }
 scenario_small_events() { BYTES=200 steady "$CAPACITY"; }
 scenario_large_events() { BYTES=262144 steady $((half / 128)); }
 scenario_batches() { BYTES=400 READS=0 steady "$CAPACITY" --batch 100; }
+scenario_atomic() { SKEW=0 READS=0 steady "$CAPACITY" --atomic 2; }
 scenario_mixed() { steady "$CAPACITY" --mixed; }
 scenario_conditional() { steady "$half" --conditional 1; }
 scenario_retries() { steady "$half" --retries 0.5; }

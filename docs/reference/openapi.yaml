@@ -72,6 +72,29 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/StoredEvent'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/appends:
+    post:
+      operationId: appendAtomic
+      summary: Append to up to 100 streams of one shard, all or nothing. An item without events is only checked.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Appends'}
+      responses:
+        '201':
+          description: Committed.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AtomicResult'}
+        '200':
+          description: A retry; this is the first result.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AtomicResult'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/batch:
     post:
       operationId: appendBatch
@@ -574,6 +597,19 @@ components:
         stream: {$ref: '#/components/schemas/Name'}
         expected_version: {$ref: '#/components/schemas/Version'}
         events: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/NewEvent'}}
+    AtomicResult:
+      type: object
+      required: [versions, token, duplicate]
+      properties:
+        versions: {type: array, items: {$ref: '#/components/schemas/Version'}, description: Each item's stream's version after the append.}
+        token: {type: string}
+        duplicate: {type: boolean}
+    Conflict:
+      type: object
+      required: [stream, current_version]
+      properties:
+        stream: {type: string}
+        current_version: {$ref: '#/components/schemas/Version'}
     AppendResults:
       type: object
       required: [results]
@@ -823,5 +859,6 @@ components:
              disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
+        conflicts: {type: array, items: {$ref: '#/components/schemas/Conflict'}, description: Every failed check of an atomic append.}
         served_by: {type: integer, description: 'The node that found no event with that id.'}
         line: {type: integer, description: The line at which an import stopped.}

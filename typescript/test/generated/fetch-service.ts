@@ -38,6 +38,12 @@ async function main() {
   await api.leaveGroup({ ...named, ticket: { ticket: batch.ticket } });
   assert.deepEqual((await api.nextBatch({ ...named, wait: 0, ticket: {} })).events, []);
 
+  const occurredAt = new Date('2026-03-01T09:30:00Z');
+  const several = { tenant, appends: { appends: [{ stream: 'm', events: [{ id: 'u/1', data, occurredAt }] }] } };
+  assert.deepEqual((await api.appendAtomic(several)).versions, [1]);
+  assert.equal((await api.appendBatch(several)).results[0].status, 200);
+  assert.deepEqual((await api.findEvent({ tenant, stream: 'm', id: 'u/1' })).occurredAt, occurredAt);
+
   assert.equal((await signup.setQuota({ tenant, quota: { quota: 9e6 } })).quota, 9e6);
   assert.deepEqual((await signup.freeze({ tenant })).unconfirmed, []);
   assert.deepEqual((await signup.unfreeze({ tenant })).unconfirmed, []);

@@ -55,6 +55,13 @@ async function main() {
   await ok(api.POST(`${T}/groups/{name}/leave`, { params, body: { ticket: batch.ticket } }));
   assert.equal((await ok(api.GET(`${T}/positions`, { params }))).positions[0].lag, 0);
 
+  const used = { id: 'u/1', data, occurred_at: '2026-03-01T09:30:00Z' };
+  const several = { params, body: { appends: [{ stream: path.stream, events: [used] }] } };
+  assert.deepEqual((await ok(api.POST(`${T}/appends`, several))).versions, [3]);
+  assert.equal((await ok(api.POST(`${T}/batch`, several))).results[0].status, 200);
+  const found = await ok(api.GET(`${S}/events/{id}`, { params: { path: { ...path, id: used.id } } }));
+  assert.equal(found.occurred_at, used.occurred_at);
+
   assert.equal((await ok(signup.PUT(`${T}/quota`, { params, body: { quota: 9e6 } }))).quota, 9e6);
   assert.deepEqual((await ok(signup.POST(`${T}/freeze`, { params }))).unconfirmed, []);
   assert.deepEqual((await ok(signup.POST(`${T}/unfreeze`, { params }))).unconfirmed, []);

@@ -1,4 +1,5 @@
 import java.io.File;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -6,12 +7,14 @@ import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.api.DefaultApi;
 import org.openapitools.client.model.Append;
+import org.openapitools.client.model.Appends;
 import org.openapitools.client.model.NewCredential;
 import org.openapitools.client.model.NewEvent;
 import org.openapitools.client.model.NewTenant;
 import org.openapitools.client.model.Problem;
 import org.openapitools.client.model.Quota;
 import org.openapitools.client.model.SavePosition;
+import org.openapitools.client.model.StreamAppend;
 import org.openapitools.client.model.Ticket;
 
 /** Makes every call through OpenAPI Generator's Java client. */
@@ -28,6 +31,7 @@ final class Service {
         DefaultApi api = api(made.getKey());
         streams(api);
         feeds(api);
+        several(api);
 
         same(9_000_000L, signup.setQuota(T, new Quota().quota(9_000_000L)).getQuota());
         same(List.of(), signup.freeze(T).getUnconfirmed());
@@ -60,6 +64,15 @@ final class Service {
                 .getWritten());
         same(S, api.listStreams(T, S, null, null).getStreams().getFirst().getName());
         new ApiClient().getObjectMapper().writeValue(new File(T + ".receipt"), api.receipt(T, "z", null, "é"));
+    }
+
+    private static void several(DefaultApi api) throws ApiException {
+        OffsetDateTime time = OffsetDateTime.parse("2026-03-01T09:30:00Z");
+        Appends body = new Appends().addAppendsItem(
+                new StreamAppend().stream("m").addEventsItem(new NewEvent().id("u/1").data(1).occurredAt(time)));
+        same(List.of(1L), api.appendAtomic(T, body).getVersions());
+        same(200, api.appendBatch(T, body).getResults().getFirst().getStatus());
+        same(time, api.findEvent(T, "m", "u/1", null).getOccurredAt());
     }
 
     private static void feeds(DefaultApi api) throws ApiException {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	hawser "github.com/GIT_USER_ID/GIT_REPO_ID"
 )
@@ -21,6 +22,7 @@ func main() {
 	streams(own, api)
 	feeds(own, api)
 
+	several(own, api)
 	same(9000000, ok(api.SetQuota(signup, tenant).Quota(hawser.Quota{Quota: 9000000}).Execute()).Quota)
 	same("[]", ok(api.Freeze(signup, tenant).Execute()).Unconfirmed)
 	same("[]", ok(api.Unfreeze(signup, tenant).Execute()).Unconfirmed)
@@ -29,6 +31,15 @@ func main() {
 	same(os.Getenv("URL"), ok(api.ListNodes(own).Execute()).Nodes[0].Http)
 	same("alive\nready\n", ok(api.Health(own).Execute())+ok(api.Readiness(own).Execute()))
 	same("#", ok(api.Metrics(own).Execute())[:1])
+}
+
+func several(own context.Context, api *hawser.DefaultAPIService) {
+	when := time.Unix(1772357400, 0).UTC()
+	used := hawser.NewEvent{Id: hawser.PtrString("u/1"), Data: 1, OccurredAt: &when}
+	body := hawser.Appends{Appends: []hawser.StreamAppend{{Stream: "m", Events: []hawser.NewEvent{used}}}}
+	same(1, ok(api.AppendAtomic(own, tenant).Appends(body).Execute()).Versions[0])
+	same(200, ok(api.AppendBatch(own, tenant).Appends(body).Execute()).Results[0].Status)
+	same(true, ok(api.FindEvent(own, tenant, "m", "u/1").Execute()).OccurredAt.Equal(when))
 }
 
 func streams(own context.Context, api *hawser.DefaultAPIService) {

@@ -39,6 +39,9 @@ import dev.hawser.cli.cluster.ClusterStartCommand;
 import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
 import dev.hawser.cli.events.AppendCommand;
+import dev.hawser.cli.events.AtomicCommand;
+import dev.hawser.cli.events.BatchCommand;
+import dev.hawser.cli.events.EventCommand;
 import dev.hawser.cli.events.ImportCommand;
 import dev.hawser.cli.events.PositionCommand;
 import dev.hawser.cli.events.ReadCommand;
@@ -97,6 +100,9 @@ public final class Commands {
 
         // Events
         routes.add(new Route("append", AppendCommand.class));
+        routes.add(new Route("atomic", AtomicCommand.class));
+        routes.add(new Route("batch", BatchCommand.class));
+        routes.add(new Route("event", EventCommand.class));
         routes.add(new Route("read", ReadCommand.class));
         routes.add(new Route("import", ImportCommand.class));
         routes.add(new Route("stream list", StreamListCommand.class));

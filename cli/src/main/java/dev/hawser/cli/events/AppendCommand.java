@@ -5,8 +5,8 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.Times;
 import dev.hawser.cli.support.CliException;
-import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.OutcomeUnknownException;
@@ -14,7 +14,6 @@ import dev.hawser.client.text.ByteOrderMark;
 import dev.hawser.client.text.JsonText;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,13 +23,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(description = "Append one event, read from standard input. Prints its version and commit token.")
-public final class AppendCommand extends HawserCommand {
+public final class AppendCommand extends TenantCallCommand {
     enum Format {
         AUTO, JSON, BINARY
     }
-
-    @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
-    String tenant = "";
 
     @Parameters(index = "1", paramLabel = "STREAM", description = "The stream's name. It need not exist yet.")
     String stream = "";
@@ -53,37 +49,41 @@ public final class AppendCommand extends HawserCommand {
     @Option(names = "--format", paramLabel = "F", description = "json, binary, or auto: JSON if it is one JSON value (default: auto).")
     Format format = Format.AUTO;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying (default: 10).")
-    int timeout = 10;
+    @Option(names = "--occurred-at", paramLabel = "TIME", description = "When the event happened, such as 2026-03-01T09:30:00Z (default: when it is appended).")
+    @Nullable
+    String occurredAt;
 
     @Override
-    protected void run() throws IOException {
+    void call(HawserClient client) throws IOException {
         if (expect != null && (expect < 0 || expect >= WireReader.MAX_NUMBER)) {
             throw CliException.usage("--expect must be a version, or 0 for an empty stream, not " + expect);
         }
-        try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
-            Event event = withMetadata(event());
-            Reply.Appended done;
-            try {
-                done = client.append(tenant, stream, Objects.requireNonNullElse(expect, Request.Append.ANY_VERSION),
-                        List.of(event));
-            } catch (OutcomeUnknownException e) {
-                throw CliException.unknown(e.getMessage() + "; repeat the command with --id " + event.id()
-                        + ", which writes the event at most once");
-            }
-            wrote("the event is stored; repeat the command with --id " + event.id() + ", which writes nothing more");
-            terminal().println(json()
-                    ? "{\"version\":" + done.version() + ",\"token\":\"" + done.token() + "\",\"duplicate\":"
-                            + done.duplicate() + ",\"written\":" + done.written() + ",\"id\":"
-                            + EventText.quote(event.id()) + "}"
-                    : (done.duplicate() ? "already there as version " : "version ") + done.version() + ", token "
-                            + done.token());
+        Event event = withOptions(event());
+        Reply.Appended done;
+        try {
+            done = client.append(tenant, stream, Objects.requireNonNullElse(expect, Request.Append.ANY_VERSION),
+                    List.of(event));
+        } catch (OutcomeUnknownException e) {
+            throw CliException.unknown(e.getMessage() + "; repeat the command with --id " + event.id()
+                    + ", which writes the event at most once");
         }
+        wrote("the event is stored; repeat the command with --id " + event.id() + ", which writes nothing more");
+        terminal().println(json()
+                ? "{\"version\":" + done.version() + ",\"token\":\"" + done.token() + "\",\"duplicate\":"
+                        + done.duplicate() + ",\"written\":" + done.written() + ",\"id\":"
+                        + EventText.quote(event.id()) + "}"
+                : describe(done));
     }
 
-    private Event withMetadata(Event event) {
+    static String describe(Reply.Appended done) {
+        return (done.duplicate() ? "already there as version " : "version ") + done.version() + ", token "
+                + done.token();
+    }
+
+    private Event withOptions(Event event) {
         try {
-            return event.withMetadata(metadata);
+            return event.withMetadata(metadata)
+                    .withOccurredAt(occurredAt == null ? null : Times.parse("--occurred-at", occurredAt));
         } catch (IllegalArgumentException e) {
             throw CliException.of(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
         }

@@ -24,6 +24,10 @@ public final class CliException extends RuntimeException {
         return new CliException(FAILED, "failed", message);
     }
 
+    public static CliException notFound(String message) {
+        return new CliException(FAILED, "not_found", message);
+    }
+
     public static CliException diskFailed(String message) {
         return new CliException(DISK_FAILED, "disk_failed", message);
     }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +20,17 @@ import org.jspecify.annotations.Nullable;
 /** Turns whatever ended a command into one line on standard error and an exit code. */
 public final class Errors {
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Problem(String code, String error, @Nullable Long currentVersion) {}
+    record Problem(String code, String error, @Nullable Long currentVersion, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Conflict> conflicts) {
+        static Problem of(String code, String error, Throwable thrown) {
+            if (!(thrown instanceof VersionConflictException conflict)) {
+                return new Problem(code, error, null, List.of());
+            }
+            return new Problem(code, error, conflict.conflicts().isEmpty() ? conflict.currentVersion() : null,
+                    conflict.conflicts().stream().map(head -> new Conflict(head.name(), head.version())).toList());
+        }
+    }
+
+    record Conflict(String stream, long currentVersion) {}
 
     private Errors() {}
 
@@ -31,8 +42,7 @@ public final class Errors {
         terminal.flushQuietly();
         String message = Objects.requireNonNullElse(problem.getMessage(), "");
         terminal.note(json
-                ? Json.write(new Problem(problem.code(), message,
-                        thrown instanceof VersionConflictException conflict ? conflict.currentVersion() : null))
+                ? Json.write(Problem.of(problem.code(), message, thrown))
                 : "hawser: " + Terminal.printable(message));
         if (System.getenv("HAWSER_DEBUG") != null) {
             thrown.printStackTrace(terminal.err());

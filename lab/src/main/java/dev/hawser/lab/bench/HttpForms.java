@@ -8,6 +8,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
+import dev.hawser.api.StreamHead;
 import dev.hawser.cli.support.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,9 +26,11 @@ public final class HttpForms {
     private HttpForms() {}
 
     public static String target(Request.Write write) {
-        return write instanceof Request.Batch
-                ? "/v1/tenants/" + encode(write.tenant()) + "/batch"
-                : path(write.tenant(), write.stream());
+        return switch (write) {
+            case Request.Append _ -> path(write.tenant(), write.stream());
+            case Request.Batch _ -> "/v1/tenants/" + encode(write.tenant()) + "/batch";
+            case Request.Atomic _ -> "/v1/tenants/" + encode(write.tenant()) + "/appends";
+        };
     }
 
     public static String target(Request.Read read) {
@@ -111,7 +114,13 @@ public final class HttpForms {
             ErrorCode code = Stream.of(ErrorCode.values())
                     .filter(each -> each.code().equals(body.path("code").asText()) && each.httpStatus() == status)
                     .findFirst().orElse(ErrorCode.BAD_REQUEST);
-            return new Reply.Failure(code, body.path("detail").asText(), 0, body.path("current_version").asLong());
+            return new Reply.Failure(code, body.path("detail").asText(), 0, body.path("current_version").asLong(),
+                    body.path("conflicts").valueStream().map(each -> new StreamHead(each.required("stream").asText(),
+                            each.required("current_version").asLong())).toList());
+        }
+        if (request instanceof Request.Atomic) {
+            return new Reply.Atomic(body.required("versions").valueStream().map(JsonNode::asLong).toList(),
+                    body.required("token").asText(), body.required("duplicate").asBoolean());
         }
         if (request instanceof Request.Batch batch) {
             return new Reply.Batch(body.required("results").valueStream()

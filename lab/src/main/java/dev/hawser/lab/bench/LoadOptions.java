@@ -63,17 +63,20 @@ final class LoadOptions {
     @Option(names = "--batch", paramLabel = "N", description = "Send batch calls of N events, each to any of one tenant's streams.")
     @Nullable
     Integer batch;
+    @Option(names = "--atomic", paramLabel = "N", description = "Send atomic appends of one event to each of N streams.")
+    @Nullable
+    Integer atomic;
     @Option(names = "--mixed", description = "Make three quarters of the events usage: JSON of 400 bytes, in batches of 100 or --batch.")
     boolean mixed;
 
     /** The events in a request that is not a single append. */
     int eventsPerCall() {
-        return batch != null ? batch : mixed ? USAGE_BATCH : 1;
+        return atomic != null ? atomic : batch != null ? batch : mixed ? USAGE_BATCH : 1;
     }
 
     /** The share of all events that go in single appends. */
     double singleShare() {
-        return mixed ? 1 - USAGE_SHARE : batch == null ? 1 : 0;
+        return mixed ? 1 - USAGE_SHARE : batch == null && atomic == null ? 1 : 0;
     }
 
     int tenants() {
@@ -89,7 +92,7 @@ final class LoadOptions {
                 throw CliException.usage("a trace sets its own pace and length; leave out --rate and --seconds");
             }
             if (singleShare() < 1) {
-                throw CliException.usage("a trace has only single appends; leave out --batch and --mixed");
+                throw CliException.usage("a trace has only single appends; leave out --batch, --atomic and --mixed");
             }
             Trace replay = Trace.read(trace, tenants == null ? 0 : tenants);
             check("the trace's length in seconds", replay.durationNanos() / 1e9, 0, LONGEST_SECONDS);
@@ -110,8 +113,12 @@ final class LoadOptions {
         check("--conditional", conditional, 0, 1);
         check("--retries", retries, 0, 1);
         check("--conditional plus --retries", conditional + retries, 0, 1);
-        check("--batch", eventsPerCall(), 1,
-                Math.min(Limits.BATCH_APPENDS, Limits.APPEND_BYTES / Math.max(1, mixed ? USAGE_BYTES : bytes)));
+        if (atomic != null && (mixed || batch != null)) {
+            throw CliException.usage("--atomic takes neither --batch nor --mixed");
+        }
+        check(atomic == null ? "--batch" : "--atomic", eventsPerCall(), 1,
+                Math.min(atomic == null ? Limits.BATCH_APPENDS : Math.min(streams, Limits.APPEND_STREAMS),
+                        Limits.APPEND_BYTES / Math.max(1, mixed ? USAGE_BYTES : bytes)));
         if (singleShare() == 0 && conditional + retries > 0) {
             throw CliException.usage("--conditional and --retries apply to single appends, and this load has none");
         }
@@ -125,9 +132,11 @@ final class LoadOptions {
 
     /** How many shards each tenant gets: enough that it brings none of them more than four times the average load. */
     int[] widths(Workload workload, int shardCount) {
+        // An atomic append must find enough of its tenant's streams on one shard.
+        int widest = atomic == null ? WIDEST_BY_SHARE : Math.clamp(streams / (8L * atomic), 1, WIDEST_BY_SHARE);
         return Arrays.stream(workload.shares()).mapToInt(share -> Math.min(shardCount, width != null
                 ? width
-                : Math.clamp((long) Math.ceil(share * shardCount / 4), 1, WIDEST_BY_SHARE))).toArray();
+                : Math.clamp((long) Math.ceil(share * shardCount / 4), 1, widest))).toArray();
     }
 
     String describe(Workload workload) {
@@ -139,7 +148,8 @@ final class LoadOptions {
                 bytes,
                 tenants(), streams, skew, reads) + (fresh > 0 ? ", fresh " + fresh : "")
                 + (conditional > 0 ? ", conditional " + conditional : "") + (retries > 0 ? ", retries " + retries : "")
-                + (mixed ? ", mixed" : "") + (batch != null ? ", batch " + batch : "");
+                + (mixed ? ", mixed" : "") + (batch != null ? ", batch " + batch : "")
+                + (atomic != null ? ", atomic " + atomic : "");
     }
 
     static void check(String what, double value, long least, long most) {

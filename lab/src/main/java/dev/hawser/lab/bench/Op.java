@@ -9,7 +9,7 @@ package dev.hawser.lab.bench;
  */
 record Op(long atNanos, Kind kind, int stream, int bytes, int events) {
     enum Kind {
-        APPEND, APPEND_IF, RETRY, READ, READ_FRESH, SCAN, BATCH,
+        APPEND, APPEND_IF, RETRY, READ, READ_FRESH, SCAN, BATCH, ATOMIC,
         /** A batch of the mixed load: small JSON events, which are timed apart and not read back. */
         USAGE
     }

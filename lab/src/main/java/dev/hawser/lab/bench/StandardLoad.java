@@ -56,6 +56,11 @@ final class StandardLoad implements Workload {
     }
 
     @Override
+    public int siblings() {
+        return options.streams;
+    }
+
+    @Override
     public int sibling(int stream, long draw) {
         return tenantOf(stream) * options.streams + Math.floorMod(draw, options.streams);
     }
@@ -78,7 +83,9 @@ final class StandardLoad implements Workload {
                 atNanos += random.nextExponential() * 1e9 / callsPerSecond();
                 if (options.singleShare() < 1
                         && random.nextDouble() * callsPerSecond() >= options.rate * options.singleShare()) {
-                    return new Op((long) atNanos, options.mixed ? Op.Kind.USAGE : Op.Kind.BATCH, drawStream(random),
+                    return new Op((long) atNanos,
+                            options.mixed ? Op.Kind.USAGE : options.atomic != null ? Op.Kind.ATOMIC : Op.Kind.BATCH,
+                            drawStream(random),
                             options.mixed ? LoadOptions.USAGE_BYTES : options.bytes, options.eventsPerCall());
                 }
                 double kind = random.nextDouble();

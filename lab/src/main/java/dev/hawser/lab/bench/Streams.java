@@ -37,6 +37,10 @@ record Streams(Workload workload, List<String> tenants, List<ShardRange> shards,
         return new Request.Batch(key, tenants.get(tenant(writes.getFirst().stream)), items(writes, usage));
     }
 
+    Request.Atomic atomic(List<Ledger.Write> writes) {
+        return new Request.Atomic(key, tenants.get(tenant(writes.getFirst().stream)), items(writes, false));
+    }
+
     private List<StreamAppend> items(List<Ledger.Write> writes, boolean usage) {
         return writes.stream().map(write -> new StreamAppend(prefix + write.stream, List.of(usage
                 ? payloads.usage(write.stream, write.sequence, write.bytes)

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns operations into requests, and has every answer timed and checked. */
@@ -60,6 +61,7 @@ final class Traffic {
                 append(last == null ? ledger.begin(stream, op.bytes(), false) : last, due, last == null);
             }
             case BATCH, USAGE -> batch(op, due);
+            case ATOMIC -> atomic(op, due);
             case READ -> readTail(stream, ledger.lastReceipt(stream), due);
             case READ_FRESH -> readTail(stream, null, due);
             case SCAN -> scan(stream, ledger.lastReceipt(stream), due);
@@ -91,6 +93,16 @@ final class Traffic {
         send(streams.batch(writes, usage), writes, due, usage, !usage);
     }
 
+    private void atomic(Op op, long due) {
+        int first = due < 0 ? streams.forWarmUp(op.stream()) : op.stream();
+        int shard = streams.shard(first, streams.prefix() + first);
+        List<Ledger.Write> writes = IntStream.range(0, streams.workload().siblings())
+                .map(step -> streams.workload().sibling(first, (long) first + step))
+                .filter(stream -> streams.shard(stream, streams.prefix() + stream) == shard).limit(op.events())
+                .mapToObj(stream -> ledger.begin(stream, op.bytes(), false)).toList();
+        send(streams.atomic(writes), writes, due, false, true);
+    }
+
     /** Each write is one event, and has the append at its own place in the request. */
     private void send(Request.Write request, List<Ledger.Write> writes, long due, boolean usage, boolean read) {
         List<StreamAppend> appends = request.appends();
@@ -104,7 +116,12 @@ final class Traffic {
             long now = clock.getAsLong();
             for (int i = 0; i < shards.length; i++) {
                 Ledger.Write write = writes.get(i);
-                Reply result = reply instanceof Reply.Batch batch ? batch.results().get(i) : reply;
+                Reply result = switch (reply) {
+                    case Reply.Batch batch -> batch.results().get(i);
+                    case Reply.Atomic all ->
+                        new Reply.Appended(all.versions().get(i), all.token(), all.duplicate() ? 0 : 1);
+                    default -> reply;
+                };
                 recorder.append(due, now, result, usage);
                 if (result instanceof Reply.Appended appended) {
                     stalls.ended(shards[i], now, true);

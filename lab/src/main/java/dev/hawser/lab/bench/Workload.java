@@ -11,6 +11,11 @@ interface Workload {
 
     int tenantOf(int stream);
 
+    /** How many streams {@link #sibling} chooses from. */
+    default int siblings() {
+        return 1;
+    }
+
     /** Any stream of the same tenant, for an operation that appends to several. */
     default int sibling(int stream, long draw) {
         return stream;

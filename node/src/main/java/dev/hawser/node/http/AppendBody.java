@@ -25,12 +25,13 @@ record AppendBody(String stream, long expectedVersion, List<Event> events, boole
     }
 
     /** The body of a batch, or of an atomic append. */
-    static List<AppendBody> parseSeveral(byte[] bytes, int most) {
+    static List<AppendBody> parseSeveral(byte[] bytes) {
         return BodyReader.readAppends(bytes, body -> {
             List<AppendBody> appends = null;
             BodyReader.Fields fields = body.object("the body", List.of("appends"));
             while (fields.next() != null) {
-                appends = body.array("appends", most, item -> read(item, "an append", FIELDS_WITH_STREAM));
+                appends = body.array("appends", Limits.BATCH_APPENDS,
+                        item -> read(item, "an append", FIELDS_WITH_STREAM));
             }
             if (appends == null) {
                 throw body.refuse("the body needs appends, an array");

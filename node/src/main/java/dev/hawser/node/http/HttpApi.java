@@ -56,11 +56,12 @@ final class HttpApi {
         PositionEndpoints positions = new PositionEndpoints(backend);
         GroupEndpoints groups = new GroupEndpoints(backend, ahead);
         StreamEndpoints streams = new StreamEndpoints(backend, ahead);
-        SeveralAppends several = new SeveralAppends(backend);
+        SeveralAppendsEndpoints several = new SeveralAppendsEndpoints(backend);
         endpoints.add("POST", STREAM + "/events", timed(slow, streams::append))
                 .add("GET", STREAM + "/events", timed(slow, streams::read))
                 .add("GET", STREAM + "/events/{id}", timed(slow, streams::event))
                 .add("POST", TENANT + "/batch", timed(slow, several::batch))
+                .add("POST", TENANT + "/appends", timed(slow, several::atomic))
                 .add("GET", STREAM + "/receipt", timed(slow, streams::receipt))
                 .add("GET", TENANT + "/streams", timed(slow, streams::list))
                 .add("POST", "/v1/import", new ImportEndpoint(backend))

@@ -3,10 +3,12 @@ package dev.hawser.node.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.StreamHead;
 import dev.hawser.client.HawserException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 
@@ -17,6 +19,7 @@ final class Problem extends RuntimeException {
     private final String detail;
     private final Map<String, String> headers = new HashMap<>();
     private final Map<String, Long> numbers = new HashMap<>();
+    private List<StreamHead> conflicts = List.of();
 
     Problem(int status, String code, String detail) {
         super(detail, null, false, false);
@@ -37,7 +40,8 @@ final class Problem extends RuntimeException {
 
     static Problem of(Reply.Failure failure) {
         Problem problem = of(failure.code(), failure.message());
-        return failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() >= 0
+        problem.conflicts = failure.conflicts();
+        return failure.code() == ErrorCode.VERSION_CONFLICT && failure.conflicts().isEmpty() && failure.version() >= 0
                 ? problem.withNumber("current_version", failure.version())
                 : problem;
     }
@@ -100,6 +104,16 @@ final class Problem extends RuntimeException {
         json.writeStringField("detail", detail);
         for (Map.Entry<String, Long> number : numbers.entrySet()) {
             json.writeNumberField(number.getKey(), number.getValue());
+        }
+        if (!conflicts.isEmpty()) {
+            json.writeArrayFieldStart("conflicts");
+            for (StreamHead conflict : conflicts) {
+                json.writeStartObject();
+                json.writeStringField("stream", conflict.name());
+                json.writeNumberField("current_version", conflict.version());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
         }
     }
 }

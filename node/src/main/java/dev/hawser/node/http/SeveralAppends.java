@@ -1,39 +1,76 @@
 package dev.hawser.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.hawser.api.Limits;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.api.Request;
-import dev.hawser.pools.Resource;
+import dev.hawser.api.StreamAppend;
+import dev.hawser.client.HawserException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
-/** The calls that append to several streams of a tenant. */
-record SeveralAppends(Backend backend) {
-    private static final int RESULT_BYTES = 160;
+/** The JSON forms of a batch and of an atomic append, for HTTP and the command. */
+public final class SeveralAppends {
+    static final int RESULT_BYTES = 160;
 
-    CompletableFuture<Response> batch(HttpCall call) {
-        String key = call.key();
-        call.target().allow();
-        List<AppendBody> items = AppendBody.parseSeveral(call.body(), Limits.BATCH_APPENDS);
-        Request.Batch batch = new Request.Batch(key, call.tenant(), items.stream().map(AppendBody::toAppend).toList());
-        Reply.Failure refusal = Limits.check(batch);
-        if (refusal != null) {
-            throw Problem.of(refusal);
+    private final List<AppendBody> items;
+
+    SeveralAppends(byte[] body) {
+        items = AppendBody.parseSeveral(body);
+    }
+
+    /** Throws {@link HawserException} for a body that HTTP would refuse. */
+    public static SeveralAppends read(InputStream in) throws IOException {
+        byte[] body = in.readNBytes(HttpLimits.BODY_BYTES + 1);
+        if (body.length > HttpLimits.BODY_BYTES) {
+            throw refusal(ErrorCode.TOO_LARGE, "the body is longer than " + HttpLimits.BODY_BYTES + " bytes; split it");
         }
-        call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * RESULT_BYTES * items.size());
-        boolean allNew = items.stream().allMatch(AppendBody::firstIdIsNew);
-        return (allNew ? backend.send(batch) : backend.sendStrictly(batch)).thenApplyAsync(reply -> {
-            List<Reply> results = Problem.expect(Reply.Batch.class, reply).results();
-            return Response.json(200, JsonWriting.object(RESULT_BYTES * results.size(), json -> {
-                json.writeArrayFieldStart("results");
-                for (int i = 0; i < results.size(); i++) {
-                    writeResult(items.get(i), results.get(i), json);
-                }
-                json.writeEndArray();
-            }));
-        }, call.loop());
+        try {
+            return new SeveralAppends(body);
+        } catch (Problem bad) {
+            throw refusal(
+                    bad.status() == ErrorCode.TOO_LARGE.httpStatus() ? ErrorCode.TOO_LARGE : ErrorCode.BAD_REQUEST,
+                    String.valueOf(bad.getMessage()));
+        }
+    }
+
+    private static HawserException refusal(ErrorCode code, String message) {
+        return HawserException.of(Reply.Failure.of(code, message));
+    }
+
+    public List<StreamAppend> appends() {
+        return items.stream().map(AppendBody::toAppend).toList();
+    }
+
+    /** Whether every append begins with an id that was made here, so that no earlier request can have written it. */
+    boolean areAllNew() {
+        return items.stream().allMatch(item -> item.firstIdIsNew() || item.events().isEmpty());
+    }
+
+    public byte[] toJson(Reply.Batch reply) {
+        return JsonWriting.object(RESULT_BYTES * items.size(), json -> {
+            json.writeArrayFieldStart("results");
+            for (int i = 0; i < items.size(); i++) {
+                writeResult(items.get(i), reply.results().get(i), json);
+            }
+            json.writeEndArray();
+        });
+    }
+
+    public byte[] toJson(Reply.Atomic reply) {
+        return JsonWriting.object(RESULT_BYTES, json -> {
+            json.writeArrayFieldStart("versions");
+            for (long version : reply.versions()) {
+                json.writeNumber(version);
+            }
+            json.writeEndArray();
+            json.writeStringField("token", reply.token());
+            json.writeBooleanField("duplicate", isRetry(reply));
+        });
+    }
+
+    boolean isRetry(Reply.Atomic reply) {
+        return reply.duplicate() && !areAllNew();
     }
 
     private static void writeResult(AppendBody item, Reply result, JsonGenerator json) throws IOException {

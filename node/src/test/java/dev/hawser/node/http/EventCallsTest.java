@@ -68,6 +68,24 @@ class EventCallsTest {
     }
 
     @Test
+    void anyNodeServesAnAtomicAppend() {
+        String narrow = cluster.tenant("narrow", 1);
+        for (int node = 1; node <= 3; node++) {
+            String body = ("{'appends': [{'stream': 'a', 'expected_version': %1$d, 'events': [{'id': 'N%1$d', 'data': 1}]},"
+                    + " {'stream': 'b', 'events': [{'id': 'N%1$d', 'data': 1}]}, {'stream': 'c', 'expected_version': 0}]}")
+                    .formatted(node - 1).replace('\'', '"');
+            for (int status : List.of(201, 200)) {
+                HttpCluster.Answer done = cluster.post(node, narrow, "/v1/tenants/narrow/appends", body);
+                assertEquals(status + "[" + node + "," + node + ",0]",
+                        done.status() + String.valueOf(done.json().get("versions")));
+            }
+            assertEquals("[{\"stream\":\"a\",\"current_version\":" + node + "}]",
+                    cluster.post(node, narrow, "/v1/tenants/narrow/appends", body.replace('N', 'M')).json()
+                            .path("conflicts").toString());
+        }
+    }
+
+    @Test
     void aBadAppendFailsAloneAndABadBodyFailsWhole() {
         assertEquals(List.of("400", "400", "201"), post(2, "/batch",
                 "{'appends': [{'stream': 'none'}, {'stream': '', 'events': [{'data': 1}]}, {'stream': 'good', 'events': [{'data': 1}]}]}")

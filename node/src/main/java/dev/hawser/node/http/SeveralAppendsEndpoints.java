@@ -1,0 +1,42 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.pools.Resource;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that append to several streams of a tenant. */
+record SeveralAppendsEndpoints(Backend backend) {
+    CompletableFuture<Response> batch(HttpCall call) {
+        String key = call.key();
+        SeveralAppends body = body(call);
+        Request.Batch batch = new Request.Batch(key, call.tenant(), body.appends());
+        call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * SeveralAppends.RESULT_BYTES * batch.appends().size());
+        return send(body, batch, Limits.check(batch)).thenApplyAsync(
+                reply -> Response.json(200, body.toJson(Problem.expect(Reply.Batch.class, reply))), call.loop());
+    }
+
+    CompletableFuture<Response> atomic(HttpCall call) {
+        String key = call.key();
+        SeveralAppends body = body(call);
+        Request.Atomic atomic = new Request.Atomic(key, call.tenant(), body.appends());
+        return send(body, atomic, Limits.check(atomic)).thenApplyAsync(reply -> {
+            Reply.Atomic done = Problem.expect(Reply.Atomic.class, reply);
+            return Response.json(body.isRetry(done) ? 200 : 201, body.toJson(done));
+        }, call.loop());
+    }
+
+    private static SeveralAppends body(HttpCall call) {
+        call.target().allow();
+        return new SeveralAppends(call.body());
+    }
+
+    private CompletableFuture<Reply> send(SeveralAppends body, Request.Write write, Reply.@Nullable Failure refusal) {
+        if (refusal != null) {
+            throw Problem.of(refusal);
+        }
+        return body.areAllNew() ? backend.send(write) : backend.sendStrictly(write);
+    }
+}
