@@ -51,7 +51,12 @@ final class EventMapper {
         if (event.hasMetadata()) {
             headers.addString("hawser.metadata", event.metadataText());
         }
+        if (event.occurredAt() != null) {
+            headers.addString("hawser.occurred_at", event.occurredAt().toString());
+        }
+        // Kafka refuses a timestamp before 1970.
+        long timestamp = Math.max(0, stored.occurredAt().toEpochMilli());
         return new SourceRecord(CursorOffset.PARTITION, offset, topic.fill(stored), null, Schema.STRING_SCHEMA,
-                stored.stream(), Schema.BYTES_SCHEMA, event.data(), stored.timeMillis(), headers);
+                stored.stream(), Schema.BYTES_SCHEMA, event.data(), timestamp, headers);
     }
 }

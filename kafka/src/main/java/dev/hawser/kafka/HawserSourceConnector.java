@@ -18,7 +18,12 @@ public final class HawserSourceConnector extends SourceConnector {
     static final String TYPES = "hawser.types";
     static final String TOPIC = "hawser.topic";
     static final String START_CURSOR = "hawser.start.cursor";
-    /** Lets the task go on after a restore. It is off because Kafka then holds events that Hawser has lost: journal/kafka.md. */
+    /**
+     * Lets the task go on from where a restore or a recovery cut the log, without copying the whole feed again. It is off
+     * because Kafka then holds events that Hawser has lost, and nobody would be told. Turn it on once the task has failed
+     * with {@code lost_in_restore} and the topic's consumers know of the loss; turn it off when new events have been
+     * copied. See journal/kafka.md.
+     */
     static final String ACCEPT_LOSS = "hawser.accept.loss";
 
     private Map<String, String> settings = Map.of();

@@ -8,11 +8,13 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.text.JsonText;
 import dev.hawser.client.text.NotText;
+import dev.hawser.wire.EventEncoding;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -99,7 +101,7 @@ final class RecordMapper {
             data = (json ? "null" : "").getBytes(StandardCharsets.UTF_8);
         }
         Write write = new Write(record, tenant.fill(record), stream.fill(record),
-                new Event(id(record), type.fill(record), data, json, metadata(record)));
+                new Event(id(record), type.fill(record), data, json, metadata(record), occurredAt(record)));
         refuseFor(Limits.nameProblem("tenant name", write.tenant));
         Reply.Failure refusal = Limits.check(
                 new Request.Append("", write.tenant, write.stream, Request.Append.ANY_VERSION, List.of(write.event)));
@@ -110,6 +112,12 @@ final class RecordMapper {
                     + HawserSinkConnector.FORMAT + " to binary");
         }
         return write;
+    }
+
+    /** Kafka takes any number, such as microseconds given by mistake. One that is no date stays only in the metadata. */
+    private static @Nullable Instant occurredAt(SinkRecord record) {
+        Instant time = record.timestamp() == null ? null : Instant.ofEpochMilli(record.timestamp());
+        return time != null && EventEncoding.holds(time) ? time : null;
     }
 
     private static void refuseFor(@Nullable String problem) {

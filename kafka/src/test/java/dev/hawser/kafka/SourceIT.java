@@ -10,6 +10,7 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,10 +26,15 @@ class SourceIT extends Rig {
         hawser.append("whole", "other", "Paid", "0");
         hawser.append("whole", "Zoë", "Viewed", "1");
         hawser.client.append("whole", "Zoë", List.of(Event.json("pay-1", "Paid", "1.10").withMetadata("{\"a\": 1}")));
+        Instant occurred = Instant.now().minusSeconds(60);
+        hawser.client.append("whole", "Zoë", List.of(Event.json("pay-2", "Paid", "2").withOccurredAt(occurred),
+                Event.json("pay-3", "Paid", "3").withOccurredAt(Instant.EPOCH.minusSeconds(1))));
         worker.put("whole", hawser.source("whole", "hawser.stream=Zoë", "hawser.types=Paid, Refunded",
                 "hawser.profile.file", "hawser.profile.text=" + Files.readString(Path.of(hawser.profile("whole")))));
 
-        ConsumerRecord<String, String> record = broker.read("whole-out", 1).getFirst();
+        List<ConsumerRecord<String, String>> records = broker.read("whole-out", 3);
+        assertEquals(List.of(occurred.toEpochMilli(), 0L), List.of(records.get(1).timestamp(), records.get(2).timestamp()));
+        ConsumerRecord<String, String> record = records.getFirst();
         assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
         assertEquals(hawser.events("whole").getLast().timeMillis(), record.timestamp());
         assertEquals(
