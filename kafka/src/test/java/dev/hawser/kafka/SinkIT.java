@@ -44,9 +44,10 @@ class SinkIT extends Rig {
         String start = "{\"kafka\":{\"topic\":\"" + name + "\",\"partition\":0,\"offset\":";
         String middle = ",\"timestamp\":" + time + ",\"key\":\"Zoë\",";
         assertEquals(List.of(
-                Event.json(name + ":0:0:" + time, "Renamed", paid.value()).withOccurredAt(Instant.ofEpochMilli(time)).withMetadata(start + 0 + middle + """
-                        "headers":[{"name":"code","value":"007"},{"name":"code","value_base64":"/wA="},\
-                        {"name":"none","value":null}]}}"""),
+                Event.json(name + ":0:0:" + time, "Renamed", paid.value()).withOccurredAt(Instant.ofEpochMilli(time))
+                        .withMetadata(start + 0 + middle + """
+                                "headers":[{"name":"code","value":"007"},{"name":"code","value_base64":"/wA="},\
+                                {"name":"none","value":null}]}}"""),
                 Event.json(name + ":0:1:" + time, "Renamed", "null").withOccurredAt(Instant.ofEpochMilli(time))
                         .withMetadata(start + 1 + middle + "\"tombstone\":true}}")),
                 hawser.events(name).stream().map(StoredEvent::event).toList());

@@ -33,7 +33,8 @@ class SourceIT extends Rig {
                 "hawser.profile.file", "hawser.profile.text=" + Files.readString(Path.of(hawser.profile("whole")))));
 
         List<ConsumerRecord<String, String>> records = broker.read("whole-out", 3);
-        assertEquals(List.of(occurred.toEpochMilli(), 0L), List.of(records.get(1).timestamp(), records.get(2).timestamp()));
+        assertEquals(List.of(occurred.toEpochMilli(), 0L),
+                List.of(records.get(1).timestamp(), records.get(2).timestamp()));
         ConsumerRecord<String, String> record = records.getFirst();
         assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
         assertEquals(hawser.events("whole").getLast().timeMillis(), record.timestamp());

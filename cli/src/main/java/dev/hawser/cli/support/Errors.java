@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns whatever ended a command into one line on standard error and an exit code. */
 public final class Errors {
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Problem(String code, String error, @Nullable Long currentVersion, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Conflict> conflicts) {
+    record Problem(String code, String error, @Nullable Long currentVersion,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Conflict> conflicts) {
         static Problem of(String code, String error, Throwable thrown) {
             if (!(thrown instanceof VersionConflictException conflict)) {
                 return new Problem(code, error, null, List.of());
