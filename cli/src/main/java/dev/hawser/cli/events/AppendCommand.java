@@ -54,10 +54,15 @@ public final class AppendCommand extends TenantCallCommand {
     String occurredAt;
 
     @Override
-    void call(HawserClient client) throws IOException {
+    protected void run() throws IOException {
         if (expect != null && (expect < 0 || expect >= WireReader.MAX_NUMBER)) {
             throw CliException.usage("--expect must be a version, or 0 for an empty stream, not " + expect);
         }
+        super.run();
+    }
+
+    @Override
+    void call(HawserClient client) throws IOException {
         Event event = withOptions(event());
         Reply.Appended done;
         try {

@@ -18,7 +18,7 @@ abstract class TenantCallCommand extends HawserCommand {
     abstract void call(HawserClient client) throws IOException;
 
     @Override
-    protected final void run() throws IOException {
+    protected void run() throws IOException {
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
             call(client);
         }
