@@ -272,6 +272,7 @@ class DamageTest {
 
     @Test
     void aFlippedBitAnywhereInAnIndexFileIsMendedUnderARunningStore() throws IOException {
+        node.tick(3);
         node.start(); // Until its background task runs, it has no copies of the filters.
         String name = node.files("index-").stream()
                 .max(Comparator.comparingInt(file -> node.disk.contents(file).length)).orElseThrow();
