@@ -1,7 +1,6 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message.Ack;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -125,6 +124,10 @@ final class AckTracker {
                 : new Ahead(kept.oldest, ack));
     }
 
+    boolean hasAhead() {
+        return ahead != null;
+    }
+
     /** Compares the kept acks with the entries that have arrived since, and returns whether there were any. */
     boolean catchUp() {
         Map<Integer, Ahead> kept = ahead;
@@ -186,11 +189,5 @@ final class AckTracker {
             }
         }
         return -1;
-    }
-
-    long peek(int depth) {
-        return depth == 0
-                ? members + ReadAhead.field(aside)
-                : seats[0] + seats[seats.length / 2] + seats[seats.length - 1];
     }
 }

@@ -82,10 +82,14 @@ final class AppendRules {
 
     /** Within a term, only its leader seals, with a key that the log has not retired. */
     static @Nullable Rejection checkSealer(ActiveConfiguration activeConfiguration, Seal seal) {
-        if (seal.node() != activeConfiguration.leader()) {
+        return checkSealer(activeConfiguration.leader(), activeConfiguration.leaderKeyFloor(), seal);
+    }
+
+    static @Nullable Rejection checkSealer(int leader, long keyFloor, Seal seal) {
+        if (seal.node() != leader) {
             return Rejection.NOT_LEADER;
         }
-        return seal.signer().rank() < activeConfiguration.leaderKeyFloor() ? Rejection.RETIRED_KEY : null;
+        return seal.signer().rank() < keyFloor ? Rejection.RETIRED_KEY : null;
     }
 
     /**

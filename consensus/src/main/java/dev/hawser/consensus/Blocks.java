@@ -3,7 +3,6 @@ package dev.hawser.consensus;
 import dev.hawser.peer.gate.Gate;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Block;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's steady path for all its shards: it sends, takes and acks entries a block at a time. A block only abbreviates
  * one {@link Message.Append} for each of its entries, and a block's ack one {@link Message.Ack} for each, so every rule
- * is still a replica's own. Whatever is out of the ordinary goes back to those messages. journal/blocks.md has the argument.
+ * is still a replica's own, in its {@link Row}. Whatever is out of the ordinary goes back to those messages. journal/blocks.md has the argument.
  */
 public final class Blocks {
     /** For each sender. A quick member's acks can overtake the leader's blocks. */
@@ -35,7 +34,7 @@ public final class Blocks {
     private static final int HURRIED_TICKS = 2;
 
     private final Host host;
-    private final IntFunction<@Nullable Replica> replicas;
+    private final IntFunction<@Nullable Row> rows;
     private final Map<List<List<Integer>>, MemberSet> sets = new LinkedHashMap<>();
     /** By root, oldest first. */
     private final LinkedHashMap<Hash, HeldBlock> held = new LinkedHashMap<>();
@@ -50,10 +49,11 @@ public final class Blocks {
     private int hurriedTicks;
     private long tickedAt;
     private int heldEntries;
+    private boolean anyOpen;
 
-    public Blocks(Host host, IntFunction<@Nullable Replica> replicas) {
+    public Blocks(Host host, IntFunction<@Nullable Row> rows) {
         this.host = host;
-        this.replicas = replicas;
+        this.rows = rows;
     }
 
     MemberSet setOf(Configuration configuration) {
@@ -65,9 +65,9 @@ public final class Blocks {
         return set;
     }
 
-    /** Whether {@link #count} or {@link #sendAcks} has anything to do. */
-    public boolean owesAcks() {
-        return !unacked.isEmpty() || !due.isEmpty();
+    /** Whether {@link #count}, {@link #sendAcks} or {@link #closeAll} has anything to do. */
+    public boolean hasWork() {
+        return anyOpen || !unacked.isEmpty() || !due.isEmpty();
     }
 
     /** The first step of a flush. It can ask for flushes of replicas. */
@@ -83,31 +83,48 @@ public final class Blocks {
 
     /** The step of a flush after the replicas' own, and before the signature. */
     public void closeAll() {
-        sets.values().forEach(MemberSet::close);
+        if (anyOpen) {
+            anyOpen = false;
+            sets.values().forEach(MemberSet::close);
+        }
     }
 
-    void seal(MemberSet set, List<Entry> entries, List<Leader> makers) {
+    void opened() {
+        anyOpen = true;
+    }
+
+    void seal(MemberSet set, List<Entry> entries, List<Row> makers) {
         Block block = Block.of(host.membership().cluster(), entries);
         host.seal(block.root(), seal -> publish(set, block, seal, makers));
     }
 
-    private void publish(MemberSet set, Block block, Seal seal, List<Leader> makers) {
+    private void publish(MemberSet set, Block block, Seal seal, List<Row> makers) {
         BlockSeal kept = new BlockSeal(block.hashes(), seal);
         HeldBlock taken = new HeldBlock(block, host.now());
         taken.own = true;
-        Replica[] addressed = new Replica[block.size()];
-        Arrays.setAll(addressed, entry -> makers.get(entry).replica());
-        ReadAhead.of(addressed, ReplicaPeeks.DEPTHS, ReplicaPeeks::toAppend);
         BitSet[] skipped = new BitSet[set.others.length];
         Arrays.setAll(skipped, _ -> new BitSet(0));
         for (int entry = 0; entry < block.size(); entry++) {
-            makers.get(entry).publish(block, entry, kept, taken, skipped);
+            Row row = makers.get(entry);
+            boolean stands = row.leadsIn(block.term(entry));
+            if (stands) {
+                row.append(block, entry, kept);
+                taken.took(entry, row);
+            }
+            for (int seat = 0; seat < skipped.length; seat++) {
+                if (!stands || !row.progresses[seat].offer(block.index(entry))) {
+                    skipped[seat].set(entry);
+                }
+            }
         }
         taken.store(host, block, kept);
         hold(taken);
+        // One message is encoded once.
+        Message whole = new Message.Entries(block, seal, new BitSet(0));
         for (int seat = 0; seat < skipped.length; seat++) {
             if (skipped[seat].cardinality() < block.size()) {
-                host.send(set.others[seat], new Message.Entries(block, seal, skipped[seat]));
+                host.send(set.others[seat],
+                        skipped[seat].isEmpty() ? whole : new Message.Entries(block, seal, skipped[seat]));
             }
         }
     }
@@ -118,17 +135,12 @@ public final class Blocks {
         BlockSeal kept = new BlockSeal(block.hashes(), message.seal());
         HeldBlock taken = new HeldBlock(block, host.now());
         IntFunction<Verified> expanded = Gate.expand(verified, message);
-        @Nullable
-        Replica[] addressed = new Replica[block.size()];
-        for (int entry = 0; entry < addressed.length; entry++) {
-            addressed[entry] = replicas.apply(block.shard(entry));
-        }
-        ReadAhead.of(addressed, ReplicaPeeks.DEPTHS, ReplicaPeeks::toAppend);
+        boolean atEase = Follower.takesAnyEntries(host);
         for (int entry = 0; entry < block.size(); entry++) {
             if (!message.skipped().get(entry)) {
-                Replica replica = replicas.apply(block.shard(entry));
-                if (replica != null && Inbox.takes(replica, verified.from(), block, entry, kept)) {
-                    taken.took(entry, replica);
+                Row row = rows.apply(block.shard(entry));
+                if (row != null && row.takes(verified.from(), block, entry, kept, atEase)) {
+                    taken.took(entry, row);
                 } else {
                     // It may follow, or replace, an entry that has been taken.
                     taken.store(host, block, kept);

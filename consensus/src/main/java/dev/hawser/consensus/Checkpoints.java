@@ -91,6 +91,7 @@ final class Checkpoints {
                 deferred.removeFirst();
             }
             deferred.add(ask);
+            replica.row.stir();
         }
         return null;
     }
@@ -99,6 +100,10 @@ final class Checkpoints {
         if (!deferred.isEmpty()) {
             deferred.removeIf(this::answer);
         }
+    }
+
+    boolean hasDeferred() {
+        return !deferred.isEmpty();
     }
 
     private boolean answer(Ask ask) {

@@ -1,7 +1,6 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -25,7 +24,6 @@ final class ElectionTimer {
     private final long beganAt;
 
     private @Nullable Candidate campaign;
-    private long heardAt;
     private boolean dismissed;
     private boolean resigned;
     private long resignedAt;
@@ -49,7 +47,7 @@ final class ElectionTimer {
         this.campaign = campaign;
         host = replica.host;
         beganAt = host.now();
-        heardAt = beganAt;
+        replica.row.heardAt = beganAt;
         if (replica.term() > 0) {
             // An election may be under way, and its winner not yet in anyone's heartbeat.
             long wait = Math.max(host.timing().failure(), round());
@@ -65,7 +63,7 @@ final class ElectionTimer {
             return false;
         }
         // A slow leader's resignation waits behind its entries, so those are no sign that it still leads.
-        long signAt = peers.isSlow(leader) ? beganAt : heardAt;
+        long signAt = peers.isSlow(leader) ? beganAt : replica.row.heardAt;
         return leader != 0 && leader != host.self() && !dismissed && peers.healthy(leader)
                 && (host.now() - signAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
@@ -85,7 +83,7 @@ final class ElectionTimer {
     }
 
     void heardLeader() {
-        heardAt = host.now();
+        replica.row.heardAt = host.now();
         if (campaign != null) {
             // A dead leader's last frames can come after the news of its death. Those who backed this replica are waiting.
             campaign = null;
@@ -97,8 +95,14 @@ final class ElectionTimer {
         dismissed = false;
     }
 
+    /** Whether {@link #heardLeader} would only note the time. */
+    boolean isSettled() {
+        return campaign == null && !dismissed;
+    }
+
     void dismissLeader() {
         dismissed = true;
+        replica.row.stir();
     }
 
     boolean hasResigned() {
@@ -232,6 +236,7 @@ final class ElectionTimer {
         if (campaign == null || !campaign.canGoOn()) {
             campaign = new Candidate(replica);
         }
+        replica.row.stir();
         campaign.start();
     }
 
@@ -273,9 +278,5 @@ final class ElectionTimer {
 
     private long withJitter(long wait) {
         return wait + Math.floorMod(host.random(), wait);
-    }
-
-    long peek() {
-        return heardAt + ReadAhead.field(campaign);
     }
 }

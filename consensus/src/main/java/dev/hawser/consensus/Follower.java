@@ -4,7 +4,6 @@ import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -44,7 +43,6 @@ final class Follower implements Role {
     /** All that one turn of the loop takes needs only one question. */
     private long acksAskedAt;
     private long commitSeen = -1;
-    private long commitSeenAt;
     private long remindedAt;
 
     Follower(Replica replica, @Nullable Candidate campaign) {
@@ -164,20 +162,14 @@ final class Follower implements Role {
         }
     }
 
-    /** Takes an entry of the leader's block, if {@link #onAppend} would simply add it to the log's end. */
-    boolean takes(Peer from, Block block, int entry, BlockSeal seal) {
-        if (!log.isExtendedBy(block, entry)
-                || AppendRules.checkSealer(log.activeConfiguration(), seal.onRoot()) != null) {
+    /** For an entry that has passed {@link Row#takes}. It costs {@code charge} bytes of the {@link TailBudget}, or none. */
+    boolean takes(Peer from, Block block, int entry, BlockSeal seal, long charge) {
+        if (!admits(true, charge == 0)) {
             return false;
         }
-        long bytes = TailBudget.bytesOfBatch(block.events(entry));
-        boolean free = TailBudget.isFree(log, block.index(entry), bytes);
-        if (!admits(true, free)) {
-            return false;
-        }
-        log.append(block, entry, seal);
-        if (!free) {
-            replica.charge(from.node(), block.index(entry), bytes);
+        replica.row.append(block, entry, seal);
+        if (charge != 0) {
+            replica.charge(from.node(), block.index(entry), charge);
             askProofIfLong();
         }
         return true;
@@ -191,9 +183,8 @@ final class Follower implements Role {
         electionTimer.heardLeader();
         boolean admitted = (!haveEvents || takesEntries()) && (free || hasRoom());
         declined |= !admitted;
-        if (admitted && log.committedIndex() == log.lastIndex()) {
-            // The wait for a commit starts now. The last tick that saw this replica at rest may be long past.
-            commitSeenAt = host.now();
+        if (admitted) {
+            replica.row.awaitCommit();
         }
         return admitted;
     }
@@ -208,6 +199,11 @@ final class Follower implements Role {
     private boolean takesEntries() {
         return DiskSpace.takesEntries(replica) && !(host.isSwamped()
                 && replica.quorum().isMajority(node -> node != host.self() && host.peers().keepsUp(node)));
+    }
+
+    /** Whether {@link #takesEntries} holds for every shard. */
+    static boolean takesAnyEntries(Host host) {
+        return host.canAppend() && !host.isSwamped();
     }
 
     /** Without room the way on is a commit, which frees some. */
@@ -399,9 +395,9 @@ final class Follower implements Role {
         boolean atRest = commit == log.lastIndex();
         if (commit != commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
             commitSeen = commit;
-            commitSeenAt = host.now();
-        } else if (host.now() - commitSeenAt > commitPatience() && isLed()) {
-            commitSeenAt = host.now();
+            replica.row.commitSeenAt = host.now();
+        } else if (host.now() - replica.row.commitSeenAt > commitPatience() && isLed()) {
+            replica.row.commitSeenAt = host.now();
             if (atRest) {
                 // A late ack from this node's last boot may have told the leader that there is nothing to do.
                 host.send(replica.leader(), replica.ack(-1, false, 0));
@@ -428,7 +424,7 @@ final class Follower implements Role {
     }
 
     @Override
-    public long peek(int depth) {
-        return depth == 0 ? ReadAhead.field(electionTimer) : electionTimer.peek();
+    public boolean isSettled() {
+        return electionTimer.isSettled();
     }
 }

@@ -2,13 +2,11 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.trust.Membership;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -16,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node remembers of a block, without its bytes, until it has acked it and counted the others' acks. */
 final class HeldBlock {
-    private record Heard(Verified verified, BitSet excluded) {
-        boolean covers(int entry, Replica replica) {
-            return !excluded.get(entry) && verified.isFromMemberOf(replica.shard)
-                    && !replica.distrusts(verified.from().node(), verified.from().keyRank());
+    private record Heard(Verified verified, int seat, BitSet excluded) {
+        boolean covers(int entry, Row row) {
+            return !excluded.get(entry) && verified.isFromMemberOf(row.shard)
+                    && !row.distrusts(verified.from().node(), verified.from().keyRank());
         }
     }
 
@@ -28,8 +26,7 @@ final class HeldBlock {
     /** Whether this node sealed it. */
     boolean own;
     /** Null where the entry was not taken from this block. */
-    private final @Nullable Replica[] replicas;
-    private final int[] shards;
+    private final @Nullable Row[] rows;
     private final long[] terms;
     private final long[] indexes;
     /** How often each replica's log had been cut when it took the entry. */
@@ -41,8 +38,6 @@ final class HeldBlock {
     /** Taken, and not yet given to the store. */
     private final BitSet unstored = new BitSet();
     private boolean synced;
-    /** Whether the host has been told that the entries are about to commit. */
-    private boolean expected;
     /** What has been noted for the block, and has yet to be counted for its entries. */
     private final List<Heard> uncounted = new ArrayList<>();
     private boolean syncIsUncounted;
@@ -52,21 +47,19 @@ final class HeldBlock {
     HeldBlock(Block block, long now) {
         root = block.root();
         takenAt = now;
-        replicas = new Replica[block.size()];
-        shards = new int[block.size()];
-        Arrays.setAll(shards, block::shard);
+        rows = new Row[block.size()];
         terms = new long[block.size()];
         indexes = new long[block.size()];
         cuts = new int[block.size()];
     }
 
-    void took(int entry, Replica replica) {
-        replicas[entry] = replica;
+    void took(int entry, Row row) {
+        rows[entry] = row;
         unstored.set(entry);
-        terms[entry] = replica.log.lastTerm();
-        indexes[entry] = replica.log.lastIndex();
-        cuts[entry] = replica.log.cuts();
-        members = members == null ? replica.members() : members;
+        terms[entry] = row.lastTerm;
+        indexes[entry] = row.lastIndex();
+        cuts[entry] = row.cuts;
+        members = members == null ? row.members : members;
     }
 
     /** Stores what has been taken since the last call. Nothing else may happen to those replicas until then. */
@@ -74,14 +67,14 @@ final class HeldBlock {
         if (!unstored.isEmpty()) {
             host.append(block, unstored, seal);
             for (int entry = unstored.nextSetBit(0); entry >= 0; entry = unstored.nextSetBit(entry + 1)) {
-                Objects.requireNonNull(replicas[entry]).storedFromBlock();
+                Objects.requireNonNull(rows[entry]).storedFromBlock();
             }
             unstored.clear();
         }
     }
 
     int size() {
-        return replicas.length;
+        return rows.length;
     }
 
     @Nullable
@@ -91,11 +84,10 @@ final class HeldBlock {
 
     /** Each replica knows at once, since it must never report less than the block's ack will claim. */
     void synced() {
-        ReadAhead.of(replicas, 2, ReplicaPeeks::toNoteSync);
-        for (int entry = 0; entry < replicas.length; entry++) {
-            Replica replica = replicas[entry];
-            if (replica != null) {
-                replica.log.markSynced(indexes[entry], cuts[entry]);
+        for (int entry = 0; entry < rows.length; entry++) {
+            Row row = rows[entry];
+            if (row != null) {
+                row.markSynced(indexes[entry], cuts[entry]);
             }
         }
         synced = true;
@@ -108,17 +100,17 @@ final class HeldBlock {
      */
     Message.@Nullable BlockAck ack() {
         BitSet excluded = new BitSet(0);
-        for (int entry = 0; entry < replicas.length; entry++) {
-            Replica replica = replicas[entry];
-            if (replica == null) {
+        for (int entry = 0; entry < rows.length; entry++) {
+            Row row = rows[entry];
+            if (row == null) {
                 excluded.set(entry);
-            } else if (!(replica.members().equals(members)
-                    && replica.mayAckInBlock(terms[entry], indexes[entry], cuts[entry]))) {
+            } else if (!(row.members.equals(members)
+                    && row.mayAckInBlock(terms[entry], indexes[entry], cuts[entry]))) {
                 excluded.set(entry);
-                replica.ackSoon();
+                row.replica.ackSoon();
             }
         }
-        return excluded.cardinality() == replicas.length ? null : new Message.BlockAck(root, excluded);
+        return excluded.cardinality() == rows.length ? null : new Message.BlockAck(root, excluded);
     }
 
     /** Notes an ack, and says whether it is that member's first. A repeat must not cost a pass over the block. */
@@ -128,7 +120,7 @@ final class HeldBlock {
             return false;
         }
         ackers |= 1 << seat;
-        uncounted.add(new Heard(verified, excluded));
+        uncounted.add(new Heard(verified, seat, excluded));
         return true;
     }
 
@@ -141,7 +133,7 @@ final class HeldBlock {
         return Integer.bitCount(ackers) == Objects.requireNonNull(members).others.length;
     }
 
-    /** Counts all that has been noted, in one visit to each replica. A key may have been retired since its ack came. */
+    /** Counts all that has been noted, in one visit to each row. A key may have been retired since its ack came. */
     void count(Host host) {
         Membership membership = host.membership();
         uncounted.removeIf(
@@ -149,17 +141,12 @@ final class HeldBlock {
         if (uncounted.isEmpty() && !syncIsUncounted) {
             return;
         }
-        ReadAhead.of(replicas, ReplicaPeeks.DEPTHS, ReplicaPeeks::toCountAck);
-        if (mayCommit() && !expected) {
-            expected = true;
-            host.expectCommits(shards);
-        }
         boolean open = false;
-        for (int entry = 0; entry < replicas.length; entry++) {
-            Replica replica = replicas[entry];
-            if (replica != null) {
-                count(entry, replica);
-                open |= replica.leads() || replica.log.committedIndex() < indexes[entry];
+        for (int entry = 0; entry < rows.length; entry++) {
+            Row row = rows[entry];
+            if (row != null) {
+                count(entry, row);
+                open |= row.leads || row.committedIndex < indexes[entry];
             }
         }
         settled = !open;
@@ -168,20 +155,21 @@ final class HeldBlock {
     }
 
     /** Nearly always the acks that are counted together commit the entry, and its replica need not tally them. */
-    private void count(int entry, Replica replica) {
+    private void count(int entry, Row row) {
         int covering = 0;
-        for (int i = 0; i < uncounted.size() && replica.stillHolds(terms[entry], cuts[entry]); i++) {
-            covering |= uncounted.get(i).covers(entry, replica) ? 1 << i : 0;
+        for (int i = 0; i < uncounted.size() && row.stillHolds(terms[entry], cuts[entry]); i++) {
+            covering |= uncounted.get(i).covers(entry, row) ? 1 << i : 0;
         }
-        if (covering != 0 && replica.members().equals(members)) {
-            replica.commitIfAckedBy(Integer.bitCount(covering), indexes[entry]);
+        boolean sameMembers = row.members.equals(members);
+        if (covering != 0 && sameMembers) {
+            row.commitIfAckedBy(Integer.bitCount(covering), indexes[entry]);
         }
         for (; covering != 0; covering &= covering - 1) {
-            replica.onBlockAck(uncounted.get(Integer.numberOfTrailingZeros(covering)).verified.from().node(),
-                    indexes[entry]);
+            Heard ack = uncounted.get(Integer.numberOfTrailingZeros(covering));
+            row.onBlockAck(ack.verified.from().node(), sameMembers ? ack.seat : -1, indexes[entry]);
         }
         if (syncIsUncounted) {
-            replica.countSync();
+            row.countSync(indexes[entry]);
         }
     }
 }

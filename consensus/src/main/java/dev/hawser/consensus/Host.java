@@ -61,8 +61,8 @@ public interface Host {
     /** Stores some entries of a block, each at the end of its shard's log. */
     void append(Block block, BitSet entries, BlockSeal seal);
 
-    /** A hint that these shards are about to commit. */
-    void expectCommits(int[] shards);
+    /** Tells the store that everything through this index, the end of a sealed batch, is committed. */
+    void commit(int shard, long index);
 
     Blocks blocks();
 

@@ -5,8 +5,6 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.BlockSeal;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,27 +49,12 @@ final class Inbox {
         };
     }
 
-    /** Returns false, with the log unchanged, unless the entry is the next from the leader of the replica's term. */
-    static boolean takes(Replica replica, Peer from, Block block, int entry, BlockSeal seal) {
-        Follower follower = followerOf(replica, from.node(), block.term(entry));
-        return follower != null && !replica.distrusts(from.node(), from.keyRank())
-                && follower.takes(from, block, entry, seal);
-    }
-
     private static @Nullable Rejection fromLeader(Replica replica, int from, long claimedTerm,
             Function<Follower, @Nullable Rejection> action) {
-        Follower follower = followerOf(replica, from, claimedTerm);
-        if (follower != null) {
-            return action.apply(follower);
+        if (replica.row.follows(from, claimedTerm)) {
+            return action.apply((Follower) replica.role());
         }
         return claimedTerm == replica.term() ? Rejection.NOT_LEADER : Terms.refuse(replica, from, claimedTerm);
-    }
-
-    /** Null unless the sender is the proven leader of the term that it claims, and that is the replica's. */
-    private static @Nullable Follower followerOf(Replica replica, int from, long claimedTerm) {
-        return claimedTerm == replica.term() && replica.leader() == from && replica.role() instanceof Follower follower
-                ? follower
-                : null;
     }
 
     private static @Nullable Rejection onAck(Replica replica, int from, Message.Ack ack) {
@@ -102,6 +85,7 @@ final class Inbox {
                 replica.countAck(from, synced.index(), ack.incarnation());
             } else if (ahead) {
                 ackTracker.ahead(from, ack);
+                replica.row.stir();
             }
         }
         QuorumReads reads = replica.reads();

@@ -2,22 +2,14 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
-import dev.hawser.protocol.ReadAhead;
-import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.BlockSeal;
-import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +22,10 @@ final class Leader implements Role {
     private final Replica replica;
     private final Host host;
     private final RaftLog log;
+    private final Row row;
     private final ElectionCertificate proof;
-    /** In the order of the {@link MemberSet}. */
-    private Progress[] progresses = {};
-    /** Entries that have a place, and wait for the next flush's seal. */
-    private final List<Entry> unsealed = new ArrayList<>();
-    private LogPosition head;
+    /** In the order of the {@link MemberSet}. The row has the same array for as long as this leads. */
+    private Progress[] progresses = Row.NOBODY;
     /** Whether it is recovered, and has committed all that came before its term, and all through {@link #inDoubt}. */
     private boolean ready;
     /** Its last entry when it last had no majority. Callers were told "unknown", so their retries must find it. */
@@ -63,7 +53,8 @@ final class Leader implements Role {
         this.proof = proof;
         host = replica.host;
         log = replica.log;
-        head = log.last();
+        row = replica.row;
+        row.head = log.last();
         archived = log.activeConfiguration().archived();
         stepDown = new StepDown(replica, this);
         handOver = new HandOver(replica, this);
@@ -81,39 +72,29 @@ final class Leader implements Role {
         return ready && successor == 0;
     }
 
-    LogPosition propose(EventsBody events) {
-        unsealed.add(next(events));
-        replica.flushSoon();
-        return head;
-    }
-
-    private Entry next(Body body) {
-        Entry entry = new Entry(host.membership().cluster(), replica.shard, replica.term(), head.index() + 1,
-                head.hash(), body);
-        head = entry.position();
-        return entry;
+    private void setState(boolean nowReady, int nextLeader) {
+        ready = nowReady;
+        successor = nextLeader;
+        row.takesProposals = takesProposals();
+        row.stir();
     }
 
     void flush() {
-        for (int i = 0; i < unsealed.size(); i++) {
-            replica.members().add(this, unsealed.get(i));
-        }
-        unsealed.clear();
         if (configurationDue) {
             configurationDue = false;
             passOver.review();
-            boolean opening = head.term() < replica.term();
+            boolean opening = row.head.term() < replica.term();
             Configuration configuration = opening
                     ? AppendRules.opening(AppendRules.electors(log.configuration(), proof.ballot(), host.membership()),
                             proof)
                     : schedule.next();
             boolean changes = opening || !configuration.equals(log.configuration());
             if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
-                if (head.index() > log.lastIndex()) {
+                if (row.head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
                 }
-                seal(next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
+                seal(row.next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
             }
         }
     }
@@ -156,24 +137,6 @@ final class Leader implements Role {
         });
     }
 
-    Replica replica() {
-        return replica;
-    }
-
-    /** Appends one of its entries, now sealed in a block, and marks it as skipped for each member that cannot take it. */
-    void publish(Block block, int entry, BlockSeal seal, HeldBlock taken, BitSet[] skipped) {
-        boolean leads = equals(replica.role());
-        if (leads) {
-            log.append(block, entry, seal);
-            taken.took(entry, replica);
-        }
-        for (int seat = 0; seat < skipped.length; seat++) {
-            if (!leads || !progresses[seat].offer(block.index(entry))) {
-                skipped[seat].set(entry);
-            }
-        }
-    }
-
     private void matchProgressToConfiguration() {
         Configuration configuration = log.configuration();
         changing = configuration.isMoving();
@@ -182,6 +145,10 @@ final class Leader implements Role {
                         node -> Objects.requireNonNullElseGet(progress(node),
                                 () -> new Progress(replica, this, proof, node)))
                 .toArray(Progress[]::new);
+        row.progresses = progresses;
+        for (Progress progress : progresses) {
+            progress.seatedId = replica.ackTracker().seatedIncarnationId(progress.node);
+        }
     }
 
     @Nullable
@@ -245,7 +212,7 @@ final class Leader implements Role {
             // A leader that a majority elected before it had itself recovered has yet to seat itself.
             reviewConfiguration();
             if (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED) {
-                ready = true;
+                setState(true, successor);
                 replica.observer.changed();
             }
         }
@@ -269,8 +236,8 @@ final class Leader implements Role {
             return true;
         }
         if (led != isLed()) {
-            ready = false;
-            inDoubt = head.index();
+            setState(false, successor);
+            inDoubt = row.head.index();
             replica.observer.changed();
         }
         if (!isLed()) {
@@ -295,46 +262,31 @@ final class Leader implements Role {
 
     /** Takes no proposals until it has resigned in favour of this member, or has given that up. */
     void startHandOver(int node) {
-        successor = node;
+        setState(ready, node);
         finishHandOver();
     }
 
     void giveUpHandOver() {
-        successor = 0;
+        setState(ready, 0);
         replica.observer.changed();
     }
 
     /** Waits until nothing is in flight, so that no client's outcome is unknown and the successor's log can win. */
     private void finishHandOver() {
         Progress progress = progress(successor);
-        if (progress != null && progress.matched() == head.index() && log.committed().equals(head)) {
+        if (progress != null && progress.matched() == row.head.index() && log.committed().equals(row.head)) {
             resign(successor);
         }
     }
 
     void resign(int next) {
-        successor = 0;
+        setState(ready, 0);
         Resignations.send(replica, next);
         Roles.withdrew(replica);
     }
 
     @Override
-    public long peek(int depth) {
-        if (depth < 2) {
-            return depth == 0 ? successor + ReadAhead.field(progresses) : progresses.length;
-        }
-        long sum = 0;
-        for (Progress progress : progresses) {
-            sum += progress.peek();
-        }
-        return sum;
-    }
-
-    long peekToPropose(int depth) {
-        return switch (depth) {
-            case 0 -> successor + ReadAhead.field(head);
-            case 1 -> head.index() + unsealed.size();
-            default -> head.hash().a();
-        };
+    public boolean isSettled() {
+        return takesProposals() && !changing;
     }
 }

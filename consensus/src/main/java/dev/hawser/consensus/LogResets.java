@@ -84,7 +84,7 @@ public final class LogResets {
         replica.logWasReset();
         Roles.withdrew(replica);
         replica.incarnationState().configurationChanged(before);
-        replica.observer.committed(log.committedIndex());
+        replica.row.announceCommit();
         replica.reviewWaiting();
         goOnFrom(replica, base.end());
     }

@@ -21,7 +21,7 @@ final class MemberSet {
     final int[] listeners;
     private final Blocks blocks;
     private List<Entry> entries = new ArrayList<>();
-    private List<Leader> makers = new ArrayList<>();
+    private List<Row> makers = new ArrayList<>();
     private int bytes;
     private int leastQuorum = Integer.MAX_VALUE;
 
@@ -55,8 +55,8 @@ final class MemberSet {
         return -1;
     }
 
-    /** Only during a flush, which ends with {@link #close}. */
-    void add(Leader maker, Entry entry) {
+    /** Adds to the open block, which the next flush seals. */
+    void add(Row maker, Entry entry) {
         int weight = entry.body().weight();
         if (bytes + weight > BLOCK_BYTES || entries.size() == Block.MAX_ENTRIES) {
             close();
@@ -64,6 +64,7 @@ final class MemberSet {
         entries.add(entry);
         makers.add(maker);
         bytes += weight;
+        blocks.opened();
     }
 
     /** Has what has gathered sealed as one block. */

@@ -5,8 +5,8 @@ import dev.hawser.protocol.quorum.Checkpoint;
 
 /** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
 public interface Observer {
-    /** Everything through this index, the end of a sealed batch, is committed. */
-    void committed(long index);
+    /** {@link Row#storedCommit()} has risen. It is said only while {@link Row#watchCommits} asks for it. */
+    void commitRose();
 
     /** The leader, this replica's role or its recovery status may have changed. */
     void changed();

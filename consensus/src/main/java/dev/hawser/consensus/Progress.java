@@ -2,7 +2,6 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.LogPosition;
@@ -21,6 +20,8 @@ final class Progress implements Backlog {
     private static final int NEAR_ENTRIES = 256;
 
     final int node;
+    /** The incarnation id that the newest configuration seats for the member, or 0. */
+    long seatedId;
     private final Replica replica;
     private final Leader owner;
     private final Host host;
@@ -81,6 +82,13 @@ final class Progress implements Backlog {
         }
         sent = index;
         return true;
+    }
+
+    /** For a block's ack of an entry that follows the newest configuration. */
+    void onSeatedAck(long index) {
+        if (seatedId != 0) {
+            onRecoveredAck(index, seatedId);
+        }
     }
 
     void onRecoveredAck(long index, long incarnationId) {
@@ -351,9 +359,5 @@ final class Progress implements Backlog {
                 && log.configuration().seats(node, incarnation.incarnationId())
                 && hasCaughtUp() && host.peers().healthy(node)
                 && (DiskSpace.hasRoom(replica, node) || DiskSpace.isExhausted(replica));
-    }
-
-    long peek() {
-        return sent + ReadAhead.field(incarnation);
     }
 }

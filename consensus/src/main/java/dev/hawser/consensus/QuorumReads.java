@@ -46,7 +46,12 @@ final class QuorumReads {
 
     void add(Runnable task) {
         unasked.add(task);
+        replica.row.stir();
         replica.flushSoon();
+    }
+
+    boolean isIdle() {
+        return rounds.isEmpty() && unasked.isEmpty();
     }
 
     void flush() {

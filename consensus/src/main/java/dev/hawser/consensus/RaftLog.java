@@ -2,16 +2,11 @@ package dev.hawser.consensus;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -64,37 +59,24 @@ public final class RaftLog {
     private final Host host;
     /** The committed reign, then those of the tail. */
     private final List<ActiveConfiguration> activeConfigurations = new ArrayList<>(2);
-    private RecentPositions recent;
-    /** Numbers and not positions, since the collector charges for each new object that an old one points to. */
-    private long committedIndex;
-    private long syncedIndex;
-    private long lastIndex;
-    private long lastTerm;
-    /** That of {@link #activeConfiguration}, which would be one more cache miss for each ack. */
-    private long configurationIndex;
+    private final LogEnd row;
     private ActiveConfiguration activeConfiguration;
     private ActiveConfiguration committedActive;
-    private @Nullable SignedHead tip;
-    /** If the last entry came in a block, its tip is made from these three when an election needs it. */
-    private @Nullable BlockSeal tipBlock;
-    private int tipEntry;
-    private final long[] tipDigests = new long[3 * MerkleTree.WORDS];
     private long idleIndex;
     private long idleSince;
-    private int cuts;
 
-    RaftLog(int shard, Host host, SavedReplica saved) {
-        this.shard = shard;
+    /** The row starts at the saved commit. */
+    RaftLog(LogEnd row, Host host, SavedReplica saved) {
+        this.row = row;
+        shard = row.shard;
         this.host = host;
         LogPosition last = saved.committed();
-        committedIndex = last.index();
-        recent = new RecentPositions(last);
         for (List<LogPosition> run : saved.tail()) {
             for (LogPosition position : run) {
                 if (position.index() == last.index() + 1) {
-                    recent.add(position, position.equals(run.getLast()), committedIndex);
+                    row.add(position, position.equals(run.getLast()), row.committedIndex);
                 } else {
-                    recent.skipTo(position, committedIndex);
+                    row.skipTo(position, row.committedIndex);
                 }
                 last = position;
             }
@@ -103,60 +85,59 @@ public final class RaftLog {
                 .add(ActiveConfiguration.founding(Objects.requireNonNull(host.membership().voters(shard, 0))));
         saved.controls()
                 .forEach(entry -> activeConfigurations.add(ActiveConfiguration.of(entry, (ControlEntry) entry.body())));
-        lastIndex = last.index();
-        lastTerm = last.term();
+        row.lastTerm = last.term();
         useNewestConfiguration();
         committedActive = activeConfigurations.getFirst();
         retireActiveConfigurations();
-        syncedIndex = lastIndex;
-        tip = saved.tip();
+        row.syncedIndex = row.lastIndex();
+        row.setTip(saved.tip());
+    }
+
+    /** The row starts as a copy of the other log's. */
+    RaftLog(LogEnd row, RaftLog other) {
+        this.row = row;
+        shard = other.shard;
+        host = other.host;
+        activeConfigurations.addAll(other.activeConfigurations);
+        committedActive = other.committedActive;
+        useNewestConfiguration();
     }
 
     public LogPosition committed() {
-        return recent.get(committedIndex);
+        return row.get(row.committedIndex);
     }
 
     public LogPosition last() {
-        return recent.get(lastIndex);
+        return row.get(row.lastIndex());
     }
 
     long committedIndex() {
-        return committedIndex;
+        return row.committedIndex;
     }
 
     long lastIndex() {
-        return lastIndex;
+        return row.lastIndex();
     }
 
     long lastTerm() {
-        return lastTerm;
+        return row.lastTerm;
     }
 
     long syncedTerm() {
-        return syncedIndex == lastIndex ? lastTerm : recent.term(syncedIndex);
+        return row.syncedIndex == row.lastIndex() ? row.lastTerm : row.termAt(row.syncedIndex);
     }
 
     long syncedIndex() {
-        return syncedIndex;
+        return row.syncedIndex;
     }
 
     LogPosition synced() {
-        return recent.get(syncedIndex);
+        return row.get(row.syncedIndex);
     }
 
     @Nullable
     SignedHead tip() {
-        if (tipBlock == null) {
-            return tip;
-        }
-        return new SignedHead(new Header(shard, lastTerm, lastIndex, Hash.at(tipDigests, 0),
-                Hash.at(tipDigests, MerkleTree.WORDS), Hash.at(tipDigests, 2 * MerkleTree.WORDS)),
-                tipBlock.on(tipEntry));
-    }
-
-    private void setTip(@Nullable SignedHead newHead) {
-        tip = newHead;
-        tipBlock = null;
+        return row.tip();
     }
 
     /** The newest configuration, committed or not: the one that quorums are counted in. */
@@ -199,12 +180,14 @@ public final class RaftLog {
 
     /** Where the newest configuration comes into force. */
     long configurationIndex() {
-        return configurationIndex;
+        return row.configurationIndex;
     }
 
     private void useNewestConfiguration() {
         activeConfiguration = activeConfigurations.getLast();
-        configurationIndex = activeConfiguration.index;
+        row.configurationIndex = activeConfiguration.index;
+        row.sealer = activeConfiguration.leader;
+        row.sealerKeyFloor = activeConfiguration.leaderKeyFloor;
     }
 
     ActiveConfiguration committedActive() {
@@ -212,7 +195,7 @@ public final class RaftLog {
     }
 
     boolean configurationIsCommitted() {
-        return configurationIndex <= committedIndex;
+        return row.configurationIndex <= row.committedIndex;
     }
 
     /** The reign in force after the entry at {@code index}, which is not below the commit. */
@@ -228,90 +211,61 @@ public final class RaftLog {
     }
 
     public @Nullable LogPosition position(long index) {
-        if (recent.covers(index) || recent.isOlderEnd(index)) {
-            return recent.get(index);
+        if (row.covers(index) || row.isOlderEnd(index)) {
+            return row.get(index);
         }
-        if (index > lastIndex) {
+        if (index > row.lastIndex()) {
             return null;
         }
         return index == 0 ? LogPosition.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
     }
 
     public boolean holds(LogPosition position) {
-        return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
+        return row.covers(position.index()) ? row.holds(position) : position.equals(position(position.index()));
     }
 
     /** Whether the log may be cut after this index, which is at most the last. */
     boolean canCutAfter(long index) {
-        return index == committedIndex || (index > committedIndex && recent.endsRun(index));
+        return index == row.committedIndex || (index > row.committedIndex && row.endsRun(index));
     }
 
     /** Adds a sealed batch in place of any entries from its first index on. */
     void append(SealedBatch batch) {
         long before = batch.first().index() - 1;
-        Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
-        if (before < lastIndex) {
+        Invariant.check(before <= row.lastIndex() && canCutAfter(before), "a run starts where another ends");
+        if (before < row.lastIndex()) {
             cutAfter(before);
         }
         Entry end = batch.last();
         for (Entry entry : batch.entries()) {
-            recent.add(entry.position(), entry.index() == end.index(), oldestNeeded());
+            row.add(entry.position(), entry.index() == end.index(), row.oldestNeeded());
         }
         if (end.body() instanceof ControlEntry controlEntry) {
             activeConfigurations.add(ActiveConfiguration.of(end, controlEntry));
             useNewestConfiguration();
         }
-        lastIndex = end.index();
-        lastTerm = end.term();
-        setTip(batch.signedHead());
+        row.lastTerm = end.term();
+        row.setTip(batch.signedHead());
     }
 
-    /** Whether an entry of a block comes next, in the term of the last. */
     boolean isExtendedBy(Block block, int entry) {
-        return block.index(entry) == lastIndex + 1 && block.term(entry) == lastTerm
-                && recent.holds(lastIndex, block.previous(entry));
-    }
-
-    void append(Block block, int entry, BlockSeal seal) {
-        Invariant.check(isExtendedBy(block, entry), "an entry of a block extends the log");
-        recent.add(block, entry, oldestNeeded());
-        lastIndex++;
-        tipBlock = seal;
-        tipEntry = entry;
-        block.copyDigests(entry, tipDigests);
+        return row.isExtendedBy(block, entry);
     }
 
     void append(Run run) {
         Invariant.check(isExtendedBy(run.entries(), 0), "a run extends the log");
-        recent.skipTo(run.end(), oldestNeeded());
-        lastIndex = run.end().index();
-        setTip(run.signedHead());
-    }
-
-    /** Whether the tail has runs of which only the ends are here, and which the store may have spilled. */
-    boolean hasRuns() {
-        return !recent.covers(committedIndex);
-    }
-
-    /** A majority of others can commit what this replica has yet to sync. */
-    private long oldestNeeded() {
-        return Math.min(committedIndex, syncedIndex);
+        row.skipTo(run.end(), row.oldestNeeded());
+        row.setTip(run.signedHead());
     }
 
     /** How often the log has been cut. */
     int cuts() {
-        return cuts;
+        return row.cuts;
     }
 
-    /**
-     * Notes a sync that began after {@code cutsThen} cuts, and returns whether it counts. After a later cut, the disk
-     * may hold the cut and not yet what followed it, even if that is the same batch again.
-     */
+    /** See {@link LogEnd#markSynced}. */
     boolean markSynced(long index, int cutsThen) {
-        if (cuts == cutsThen) {
-            syncedIndex = Math.max(syncedIndex, index);
-        }
-        return cuts == cutsThen;
+        return row.markSynced(index, cutsThen);
     }
 
     /** The index before the sealed batch that holds an uncommitted entry. */
@@ -326,80 +280,56 @@ public final class RaftLog {
     /** The store keeps the lost entries until a sealed batch takes their place. */
     void loseAfter(long index, @Nullable SignedHead newHead) {
         cutAfter(index);
-        setTip(newHead);
+        row.setTip(newHead);
     }
 
     /** Gives up every entry for a base. What it covers is safe elsewhere, so it need not wait for a sync here. */
     void startFrom(Base base) {
-        cuts++;
-        recent = new RecentPositions(base.end());
+        row.cuts++;
+        row.startFrom(base.end());
         committedActive = ActiveConfiguration.of(base.control(), (ControlEntry) base.control().body());
         activeConfigurations.clear();
         activeConfigurations.add(committedActive);
         useNewestConfiguration();
-        lastIndex = base.end().index();
-        lastTerm = base.end().term();
-        committedIndex = lastIndex;
-        syncedIndex = lastIndex;
-        setTip(base.tip());
+        row.lastTerm = base.end().term();
+        row.committedIndex = row.lastIndex();
+        row.syncedIndex = row.lastIndex();
+        row.setTip(base.tip());
     }
 
     private void cutAfter(long index) {
-        cuts++;
-        recent.cutAfter(index);
+        row.cuts++;
+        row.cutAfter(index);
         activeConfigurations.removeIf(dropped -> dropped.index > index);
         useNewestConfiguration();
-        lastIndex = index;
-        lastTerm = last().term();
-        syncedIndex = Math.min(syncedIndex, index);
+        row.lastTerm = last().term();
+        row.syncedIndex = Math.min(row.syncedIndex, index);
     }
 
     /** Commits every whole sealed batch through {@code index}, and returns whether that is news. */
     boolean commit(long index) {
-        long end = index;
-        while (end > committedIndex && end != lastIndex && !recent.endsRun(end)) {
-            end--;
-        }
-        if (end <= committedIndex) {
-            return false;
-        }
-        boolean changing = !configurationIsCommitted();
-        committedIndex = end;
-        if (changing) {
-            retireActiveConfigurations();
-        }
-        return true;
+        boolean news = row.raiseCommit(index);
+        retireActiveConfigurations();
+        return news;
     }
 
     private void retireActiveConfigurations() {
         while (committedActive.index < activeConfiguration.index
-                && activeConfigurations.get(1).index <= committedIndex) {
+                && activeConfigurations.get(1).index <= row.committedIndex) {
             activeConfigurations.removeFirst();
             committedActive = activeConfigurations.getFirst();
         }
     }
 
     void tick() {
-        recent.shrink(oldestNeeded());
-        if (tipBlock != null && tipBlock.leaves().length > MAX_IDLE_LEAVES * MerkleTree.WORDS) {
-            if (idleIndex != lastIndex) {
-                idleIndex = lastIndex;
+        row.shrink(row.oldestNeeded());
+        if (row.tipLeaves() > MAX_IDLE_LEAVES) {
+            if (idleIndex != row.lastIndex()) {
+                idleIndex = row.lastIndex();
                 idleSince = host.now();
             } else if (host.now() - idleSince > host.timing().patience()) {
-                setTip(tip());
+                row.setTip(tip());
             }
         }
-    }
-
-    long peekToAppend(int depth) {
-        return switch (depth) {
-            case 0 -> peekToCommit(0);
-            case 1 -> recent.peek(0) + activeConfiguration.leaderKeyFloor + tipDigests[tipDigests.length - 1];
-            default -> recent.peek(1);
-        };
-    }
-
-    long peekToCommit(int depth) {
-        return depth == 0 ? committedIndex + ReadAhead.field(tipDigests) : recent.peek(0);
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * They are plain numbers in a ring, which the collector does not have to trace. The ring starts afresh at the end of
  * each copied run, and of what came before only the ends of sealed batches are kept.
  */
-final class RecentPositions {
+sealed class RecentPositions permits LogEnd {
     private static final int FEW = 4;
     /** A slot's words: the term doubled, plus one if the entry ends a sealed batch; then the four of the hash. */
     private static final int WORDS = 5;
@@ -29,6 +29,24 @@ final class RecentPositions {
     /** Starts with the end of a sealed batch. */
     RecentPositions(LogPosition start) {
         restartAt(start);
+    }
+
+    RecentPositions(RecentPositions other) {
+        ring = other.ring.clone();
+        slots = other.slots;
+        first = other.first;
+        last = other.last;
+        olderEnds = other.olderEnds == null ? null : new TreeMap<>(other.olderEnds);
+    }
+
+    long lastIndex() {
+        return last;
+    }
+
+    /** Forgets every position but this one. */
+    void startFrom(LogPosition end) {
+        olderEnds = null;
+        restartAt(end);
     }
 
     private void restartAt(LogPosition end) {
@@ -127,7 +145,7 @@ final class RecentPositions {
                 && ring[at + 4] == hash.d();
     }
 
-    long term(long index) {
+    long termAt(long index) {
         return index < first ? get(index).term() : ring[at(index)] >>> 1;
     }
 
@@ -137,9 +155,5 @@ final class RecentPositions {
 
     private int at(long index) {
         return ((int) index & (slots - 1)) * WORDS;
-    }
-
-    long peek(int depth) {
-        return depth == 0 ? last + slots : ring[at(last)] + ring[at(last + 1) + WORDS - 1];
     }
 }

@@ -6,11 +6,9 @@ import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -25,72 +23,63 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in one shard: Raft in which no number is taken on trust. It does no I/O and has no clock, thread or
- * random source of its own. This class holds the term and the commit. Messages come in through {@link Inbox}, and the
- * {@link IncarnationState} and the roles do the rest.
+ * random source of its own. Its {@link Row} holds the term and the commit, and serves blocks. Other messages come in through
+ * {@link Inbox}, and the {@link IncarnationState} and the roles do the rest.
  */
 public final class Replica {
     final int shard;
     final Host host;
     final Observer observer;
+    final Row row;
     final RaftLog log;
     final LostMembers lostMembers;
 
     private final IncarnationState incarnationState;
     private HardState hardState;
-    private long term;
     private Role role;
     private AckTracker ackTracker;
-    private int leader;
-    /** This incarnation's id if it is recovered and the newest configuration seats it, and otherwise 0. */
-    private long seatedId;
-    /** {@link Quorum#anyOf}, in the newest configuration. */
-    private int anyOf;
-    /** Of the newest configuration. */
-    private MemberSet members;
     /** Made when needed, so that most commits have nothing to look at here. */
     private @Nullable Checkpoints checkpoints;
     private @Nullable QuorumReads reads;
     private @Nullable SpilledTail spilled;
-    /** The key, and all older ones of that node, caught signing two entries for one place. */
-    private @Nullable Peer distrusted;
     private boolean flushAsked;
     private boolean ackOwed;
-    /** Whether some of the tail is charged to the node's {@link TailBudget}. */
-    private boolean charged;
-    private boolean closed;
-    /** Asking {@link #role} would be a cache miss. */
-    private boolean leads;
 
     /** {@code incarnationId} names this incarnation, and must never have been used for this shard on this node. */
     public Replica(int shard, Host host, Observer observer, SavedReplica saved, long incarnationId) {
-        this(shard, host, observer, new RaftLog(shard, host, saved), saved.hardState(), incarnationId);
+        this(shard, host, observer, replica -> new Row(replica, saved.committed()),
+                row -> new RaftLog(row, host, saved), saved.hardState(), incarnationId);
     }
 
     /** Starts a closed replica again on its log, as a restart of the node would. */
     public Replica(Replica closed, Observer observer, HardState hardState, long incarnationId) {
-        this(closed.shard, closed.host, observer, closed.log, hardState, incarnationId);
-        Invariant.check(closed.closed, "a log has one replica");
+        this(closed.shard, closed.host, observer, replica -> new Row(replica, closed.row),
+                row -> new RaftLog(row, closed.log), hardState, incarnationId);
+        Invariant.check(closed.isClosed(), "a log has one replica");
         ackOnceStored();
     }
 
-    private Replica(int shard, Host host, Observer observer, RaftLog log, HardState saved, long incarnationId) {
+    private Replica(int shard, Host host, Observer observer, Function<Replica, Row> rows, Function<Row, RaftLog> logs,
+            HardState saved, long incarnationId) {
         this.shard = shard;
         this.host = host;
         this.observer = observer;
-        this.log = log;
+        row = rows.apply(this);
+        log = logs.apply(row);
         lostMembers = new LostMembers(this);
         hardState = Terms.recover(saved, log);
-        term = hardState.term();
+        row.term = hardState.term();
         incarnationState = new IncarnationState(this, incarnationId, saved.equals(HardState.FOUNDING));
-        leader = hardState.leader();
+        row.leader = hardState.leader();
         ackTracker = new AckTracker(log, host.peers());
-        members = host.blocks().setOf(log.configuration());
-        anyOf = quorum().anyOf();
+        row.members = host.blocks().setOf(log.configuration());
+        row.anyOf = quorum().anyOf();
         role = new Follower(this, null);
     }
 
@@ -100,8 +89,8 @@ public final class Replica {
     }
 
     void adopt(ElectionCertificate proof, int votedFor) {
-        if (proof.ballot().term() > term) {
-            term = proof.ballot().term();
+        if (proof.ballot().term() > row.term) {
+            row.term = proof.ballot().term();
             ackTracker = new AckTracker(log, host.peers());
         }
         save(hardState.withVote(proof, votedFor));
@@ -110,14 +99,17 @@ public final class Replica {
 
     void save(HardState changed) {
         hardState = changed;
-        leader = changed.leader();
+        row.leader = changed.leader();
         host.save(shard, changed);
     }
 
     /** For {@link Roles}, as is {@link #adopt}. */
     void become(Role next) {
         role = next;
-        leads = next instanceof Leader;
+        row.leads = next instanceof Leader;
+        row.takesProposals = false;
+        row.progresses = Row.NOBODY;
+        row.stir();
         observer.changed();
     }
 
@@ -127,7 +119,7 @@ public final class Replica {
         RaftLog.ActiveConfiguration before = log.activeConfigurationAt(batch.first().index() - 1);
         boolean replaces = batch.first().index() <= log.lastIndex();
         if (replaces) {
-            refundAfter(batch.first().index() - 1);
+            row.refundAfter(batch.first().index() - 1);
         }
         log.append(batch);
         host.append(batch);
@@ -142,8 +134,8 @@ public final class Replica {
     }
 
     private void configurationChanged() {
-        members = host.blocks().setOf(log.configuration());
-        anyOf = quorum().anyOf();
+        row.members = host.blocks().setOf(log.configuration());
+        row.anyOf = quorum().anyOf();
         noteSeat();
     }
 
@@ -151,11 +143,13 @@ public final class Replica {
         Incarnation incarnation = incarnation();
         boolean seated = incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
                 && Quorum.holdsSeat(ackTracker.seatedIncarnationId(host.self()), incarnation.incarnationId());
-        seatedId = seated ? incarnation.incarnationId() : 0;
+        row.seatedId = seated ? incarnation.incarnationId() : 0;
+        row.stir();
     }
 
     /** Adds a checked run to the log's end. */
     void append(Run run) {
+        row.stir();
         log.append(run);
         host.append(run);
         ackOnceStored();
@@ -163,36 +157,17 @@ public final class Replica {
         deriveCommit();
     }
 
-    /** Entries of a block have been added to the log, and stored. The block's holder sees to their sync and their ack. */
+    /** See {@link Row#storedFromBlock}. */
     void storedFromBlock() {
         if (ackTracker.catchUp()) {
             deriveCommit();
         }
     }
 
-    /** Whether a block's ack may speak for an entry: this replica could send the ack that it stands for, now. */
-    boolean mayAckInBlock(long entryTerm, long index, int cutsThen) {
-        return stillHolds(entryTerm, cutsThen) && log.syncedIndex() >= index && seatedId != 0
-                && log.configurationIndex() < index;
-    }
-
-    /** Whether an ack of an entry that was taken from a block still names an entry of this log, and of this term. */
-    boolean stillHolds(long entryTerm, int cutsThen) {
-        return !closed && term == entryTerm && log.cuts() == cutsThen;
-    }
-
-    /** Commits an entry that it still holds, if so many of the other members are enough whichever they are. */
-    void commitIfAckedBy(int others, long index) {
-        int own = seatedId != 0 && log.syncedIndex() >= index ? 1 : 0;
-        if (anyOf != 0 && others + own >= anyOf && log.configurationIndex() < index) {
-            commit(index);
-        }
-    }
-
-    /** Counts the ack that a block's ack stands for, of an entry that it still holds. */
+    /** See {@link Row#onBlockAck}. */
     void onBlockAck(int from, long index) {
         boolean news = index > log.committedIndex();
-        long incarnationId = news || leads() ? incarnationIdAt(index, from) : 0;
+        long incarnationId = incarnationIdAt(index, from);
         if (incarnationId == 0) {
             return;
         }
@@ -227,15 +202,8 @@ public final class Replica {
     /** Charges what was just appended, through {@code index}, to the node that sent it. */
     void charge(int sender, long index, long bytes) {
         if (index > log.committedIndex()) {
-            charged = true;
+            row.charged = true;
             host.tails().charge(shard, sender, index, bytes);
-        }
-    }
-
-    /** Refunds what has committed, and what lies after this index. */
-    private void refundAfter(long index) {
-        if (charged) {
-            charged = host.tails().keepOnly(shard, log.committedIndex(), index);
         }
     }
 
@@ -254,7 +222,7 @@ public final class Replica {
 
     /** For {@link LogResets}: the log has lost its tail, or begins anew. */
     void logWasReset() {
-        refundAfter(log.lastIndex());
+        row.refundAfter(log.lastIndex());
         ackTracker = new AckTracker(log, host.peers());
         configurationChanged();
     }
@@ -264,23 +232,23 @@ public final class Replica {
     }
 
     void synced() {
-        if (!closed) {
+        if (!row.closed) {
             ackSoon();
             countSync();
         }
     }
 
     void countSync() {
-        if (!closed) {
+        if (!row.closed) {
             countOwnAck();
             reviewWaiting();
         }
     }
 
     private void countOwnAck() {
-        if (log.syncedIndex() > log.committedIndex() && log.syncedTerm() == term) {
+        if (log.syncedIndex() > log.committedIndex() && log.syncedTerm() == row.term) {
             countAck(host.self(), log.syncedIndex(),
-                    seatedId == 0 ? incarnation() : new Incarnation(seatedId, RecoveryStatus.RECOVERED));
+                    row.seatedId == 0 ? incarnation() : new Incarnation(row.seatedId, RecoveryStatus.RECOVERED));
         }
     }
 
@@ -289,11 +257,10 @@ public final class Replica {
     }
 
     void commit(long index) {
-        if (log.commit(log.hasRuns() ? spilled().limit(index) : index)) {
-            refundAfter(log.lastIndex());
-            observer.committed(log.committedIndex());
+        if (log.commit(row.hasRuns() ? spilled().limit(index) : index)) {
+            row.announceCommit();
             reviewWaiting();
-            if (leads) {
+            if (row.leads) {
                 ((Leader) role).onCommit();
             }
         }
@@ -307,7 +274,7 @@ public final class Replica {
     }
 
     void reviewWaiting() {
-        if (seatedId == 0) {
+        if (row.seatedId == 0) {
             incarnationState.review();
         }
         if (reads != null) {
@@ -357,7 +324,7 @@ public final class Replica {
 
     /** Says all that has gathered since the last flush. */
     public void flush() {
-        if (closed) {
+        if (row.closed) {
             return;
         }
         flushAsked = false;
@@ -376,14 +343,14 @@ public final class Replica {
                 broadcast(ack);
             }
             // A replica far behind has yet to read the configuration that names its leader.
-            if (leader != 0 && (copying || !ackTracker.isMember(leader))) {
-                host.send(leader, ack);
+            if (row.leader != 0 && (copying || !ackTracker.isMember(row.leader))) {
+                host.send(row.leader, ack);
             }
         }
     }
 
     Ack ack(long resendAfter, boolean wantsProof, long echo) {
-        return new Ack(shard, term, log.synced(), incarnationState.offered(), resendAfter, wantsProof, echo);
+        return new Ack(shard, row.term, log.synced(), incarnationState.offered(), resendAfter, wantsProof, echo);
     }
 
     void broadcast(Message message) {
@@ -412,34 +379,28 @@ public final class Replica {
         return role.tick();
     }
 
+    /** Whether its row may be steady: an entry, a sync or a commit would concern nothing outside the row. */
+    public boolean isSettled() {
+        return !row.closed && row.seatedId != 0 && log.configurationIsCommitted() && !row.hasRuns() && role.isSettled()
+                && !ackTracker.hasAhead() && (reads == null || reads.isIdle())
+                && (checkpoints == null || !checkpoints.hasDeferred());
+    }
+
     /** Ends this replica. Syncs, seals and reads that are still under way for it then change nothing. */
     public void close() {
-        closed = true;
-        refundAfter(0);
+        row.closed = true;
+        row.refundAfter(0);
         Roles.withdrew(this);
         checkpoints().abandon();
     }
 
     boolean isClosed() {
-        return closed;
+        return row.closed;
     }
 
-    /** For {@link ReplicaPeeks}: reads both ends of this object. */
-    long peek() {
-        return term + ReadAhead.field(distrusted);
-    }
-
-    /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */
+    /** See {@link Row#takesProposals()}. */
     public boolean takesProposals() {
-        return role instanceof Leader leading && leading.takesProposals();
-    }
-
-    /**
-     * Gives a batch its place. It is committed only if {@link RaftLog#holds} that position once the commit passes it.
-     */
-    public LogPosition propose(EventsBody events) {
-        Invariant.check(takesProposals(), "only a ready leader proposes");
-        return ((Leader) role).propose(events);
+        return row.takesProposals;
     }
 
     /** Has a leader commit the certificate, if it still follows the newest and its signers are still in force. */
@@ -480,20 +441,20 @@ public final class Replica {
     }
 
     void distrust(Seal seal) {
-        distrusted = new Peer(seal.node(), seal.signer().rank());
+        row.distrusted = new Peer(seal.node(), seal.signer().rank());
     }
 
     boolean distrusts(int node, long keyRank) {
-        return distrusted != null && distrusted.node() == node && keyRank <= distrusted.keyRank();
+        return row.distrusts(node, keyRank);
     }
 
     /** The proven leader of the current term, which may since have died, or 0. */
     public int leader() {
-        return leader;
+        return row.leader;
     }
 
     public boolean leads() {
-        return leads;
+        return row.leads;
     }
 
     /** Whether {@link #leader()} seems to be at work. */
@@ -537,7 +498,7 @@ public final class Replica {
     }
 
     public long term() {
-        return term;
+        return row.term;
     }
 
     public Incarnation incarnation() {
@@ -546,6 +507,10 @@ public final class Replica {
 
     public RaftLog log() {
         return log;
+    }
+
+    public Row row() {
+        return row;
     }
 
     public HardState hardState() {
@@ -562,7 +527,7 @@ public final class Replica {
     }
 
     MemberSet members() {
-        return members;
+        return row.members;
     }
 
     Role role() {

@@ -1,7 +1,5 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.ReadAhead;
-
 /** What a replica does in its current term. A new term or role is a new object, so no field outlives its meaning. */
 sealed interface Role permits Follower, Leader {
     /** Runs the timers, and returns whether they need to run again soon. */
@@ -10,6 +8,6 @@ sealed interface Role permits Follower, Leader {
     /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
     boolean isLed();
 
-    /** For {@link ReadAhead}: what each entry reads of the role. */
-    long peek(int depth);
+    /** Whether an entry of a block, an ack of one or a commit would change nothing in the role that is not in the {@link Row}. */
+    boolean isSettled();
 }

@@ -58,11 +58,12 @@ public final class TailBudget {
     }
 
     static boolean isFree(RaftLog log, List<SealedBatch> batches) {
-        return batches.size() == 1 && isFree(log, batches.getFirst().last().index(), bytes(batches.getFirst()));
+        return batches.size() == 1
+                && isFree(batches.getFirst().last().index() - log.committedIndex(), bytes(batches.getFirst()));
     }
 
-    static boolean isFree(RaftLog log, long lastIndex, long bytes) {
-        return lastIndex - log.committedIndex() <= FREE_ENTRIES && bytes <= FREE_BYTES;
+    static boolean isFree(long tailEntries, long bytes) {
+        return tailEntries <= FREE_ENTRIES && bytes <= FREE_BYTES;
     }
 
     static long bytesOfBatch(int events) {

@@ -25,6 +25,7 @@ import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -77,8 +78,14 @@ public final class Simulation {
         if (seed % CLIENT_SHARE == THIEFS_SEED) {
             return runWithAThief(seed, false, tracer);
         }
+        return runPlain(seed, tracer);
+    }
+
+    /** The same, with neither real clients nor a thief. */
+    static Result runPlain(long seed, @Nullable Consumer<String> tracer, Watcher... watchers) {
         Dice dice = new Dice(seed);
         World world = new World(dice, Shape.draw(dice), tracer);
+        List.of(watchers).forEach(world::watch);
         List<Fault> faults = anyFaults(dice);
         world.watch(new NoFalseAlarms(world));
         return judge(seed, world, () -> play(world, new Operator(world), faults, 3 * SECOND, () -> {}));

@@ -171,7 +171,7 @@ public final class Flusher {
     }
 
     public boolean hasWork() {
-        return unsent || Objects.requireNonNull(blocks).owesAcks() || !flushing.isEmpty() || !statements.isEmpty()
+        return unsent || Objects.requireNonNull(blocks).hasWork() || !flushing.isEmpty() || !statements.isEmpty()
                 || !afterSync.isEmpty()
                 || (!syncs.isEmpty() && syncs.getFirst().ticket <= loop.store.synced());
     }

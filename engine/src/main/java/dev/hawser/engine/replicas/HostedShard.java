@@ -4,10 +4,10 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.Observer;
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.Row;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
@@ -16,7 +16,6 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,22 +32,13 @@ public final class HostedShard implements Observer {
 
         /** Whether something waits for a change that has already happened. */
         boolean waitInVain();
-
-        /** For {@link ReadAhead}: what {@link #onCommit} reads. */
-        long peekToCommit(int depth);
     }
-
-    /** Of the deepest peek. */
-    static final int DEPTHS = 6;
 
     private record CommitWait(long index, Waits.Wait pause) {}
 
-    /** Writes without a fence, which would wait for every cache miss of the writes before it. */
-    private static final AtomicLongFieldUpdater<HostedShard> COMMITTED = AtomicLongFieldUpdater
-            .newUpdater(HostedShard.class, "committed");
-
     public final int id;
     public final Replica replica;
+    public final Row row;
     public final Listener listener;
     /** The commit at which this replica started. */
     public final long firstCommit;
@@ -57,12 +47,11 @@ public final class HostedShard implements Observer {
     private final ShardSet set;
     private final Loop loop;
     private final boolean startedWhole;
-    /** Null while there are none, which spares most commits a cache miss. */
+    /** Null while there are none. */
     private @Nullable List<CommitWait> commitWaits;
     private final Runnable afterCommit = this::afterCommit;
 
-    /** These three let other threads serve token reads without the loop. */
-    private volatile long committed;
+    /** With the row's commit, these two let other threads serve token reads without the loop. */
     private volatile boolean answering;
     private volatile boolean dropped;
     /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
@@ -76,16 +65,16 @@ public final class HostedShard implements Observer {
         this.set = set;
         loop = set.loop;
         replica = replicas.apply(this);
+        row = replica.row();
         audit = new LogAudit(this, set);
         listener = listeners.apply(this);
-        committed = replica.log().committed().index();
-        firstCommit = committed;
+        firstCommit = committed();
         startedWhole = !replica.hardState().lostData();
     }
 
     /** The index through which the store's indexes are complete. */
     public long committed() {
-        return committed;
+        return row.storedCommit();
     }
 
     public boolean isAnswering() {
@@ -109,10 +98,12 @@ public final class HostedShard implements Observer {
     /** Only for a replica that has just been {@linkplain ShardSet#restart started again}, and so counts in nothing. */
     public void halt() {
         halted = true;
+        set.hosted.reviewRow(id);
     }
 
     public void resume() {
         halted = false;
+        set.hosted.reviewRow(id);
         changed();
     }
 
@@ -121,21 +112,18 @@ public final class HostedShard implements Observer {
     }
 
     @Override
-    public void committed(long index) {
-        loop.store.commit(id, index);
-        COMMITTED.lazySet(this, index);
-        if (leading || commitWaits != null) {
-            loop.later(afterCommit);
-        }
+    public void commitRose() {
+        loop.later(afterCommit);
     }
 
-    long peekToCommit(int depth) {
-        return depth == 0 ? firstCommit + ReadAhead.field(commitWaits) : listener.peekToCommit(depth - 1);
+    /** Most of a follower's commits then end at the row. */
+    private void watchCommitsIfNeeded() {
+        row.watchCommits(leading || commitWaits != null);
     }
 
     private void afterCommit() {
         listener.onCommit();
-        wakeCommitWaits(committed);
+        wakeCommitWaits(committed());
         if (id == Shards.DIRECTORY) {
             set.directoryCommitted();
         }
@@ -152,6 +140,7 @@ public final class HostedShard implements Observer {
     private void removeCommitWaits(Predicate<CommitWait> done) {
         if (commitWaits != null && commitWaits.removeIf(done) && commitWaits.isEmpty()) {
             commitWaits = null;
+            watchCommitsIfNeeded();
         }
     }
 
@@ -159,6 +148,7 @@ public final class HostedShard implements Observer {
     public void awaitCommit(long index, long deadline, Runnable woken, Runnable expired) {
         if (commitWaits == null) {
             commitWaits = new ArrayList<>(2);
+            watchCommitsIfNeeded();
         }
         commitWaits.add(new CommitWait(index, set.waits.until(deadline, woken, expired)));
     }
@@ -183,6 +173,7 @@ public final class HostedShard implements Observer {
             ledBy = otherLeader();
             if (leading != (replica.leads() && replica.isLed())) {
                 leading = !leading;
+                watchCommitsIfNeeded();
                 set.leadershipChanged(id, leading);
             }
             if (replica.isLed()) {
@@ -312,7 +303,7 @@ public final class HostedShard implements Observer {
     private void onceCommitted(long index, CompletableFuture<?> result, Consumer<LogPosition> then) {
         Runnable refuse = () -> refuse(result);
         Runnable give = () -> {
-            LogPosition position = dropped ? null : replica.log().position(index == 0 ? committed : index);
+            LogPosition position = dropped ? null : replica.log().position(index == 0 ? committed() : index);
             if (position == null) {
                 refuse.run();
             } else {
@@ -327,7 +318,7 @@ public final class HostedShard implements Observer {
                 awaitQuorumRead(deadline, give, refuse);
             } else if (set.histories.needsResolving(id, index)) {
                 set.histories.resolve(id, index, give);
-            } else if (index > committed) {
+            } else if (index > committed()) {
                 awaitCommit(index, deadline, give, refuse);
             } else {
                 give.run();

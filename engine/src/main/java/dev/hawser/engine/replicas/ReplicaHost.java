@@ -21,7 +21,6 @@ import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
@@ -65,7 +64,6 @@ public final class ReplicaHost implements Host, Peers {
 
     final Histories histories;
     private final Loop loop;
-    private final ShardTable hosted;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
     private final CatchUp catchUp;
@@ -92,7 +90,6 @@ public final class ReplicaHost implements Host, Peers {
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
         this.loop = loop;
         histories = new Histories(loop);
-        this.hosted = hosted;
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;
@@ -103,10 +100,7 @@ public final class ReplicaHost implements Host, Peers {
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
                 + " uncommitted entries than this node has room for. If its shards are down, start their other members"
                 + " or raise `memory` here; if not, suspect that node"));
-        blocks = new Blocks(this, id -> {
-            HostedShard shard = hosted.get(id);
-            return shard == null || shard.isHalted() ? null : shard.replica;
-        });
+        blocks = new Blocks(this, hosted::row);
         flusher.flushWith(blocks, id -> {
             HostedShard shard = hosted.get(id);
             return shard == null ? Id128.ZERO : shard.replica.history().id();
@@ -243,14 +237,8 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void expectCommits(int[] shards) {
-        @Nullable
-        HostedShard[] due = new HostedShard[shards.length];
-        for (int i = 0; i < due.length; i++) {
-            due[i] = hosted.get(shards[i]);
-        }
-        ReadAhead.of(due, due[0] != null && due[0].replica.leads() ? HostedShard.DEPTHS : 1, HostedShard::peekToCommit);
-        loop.store.expectCommits(shards);
+    public void commit(int shard, long index) {
+        loop.store.commit(shard, index);
     }
 
     @Override

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicas that this node holds: it makes and drops them as the directory says, and brings them their messages. */
 public final class ShardSet implements ShardsView {
     public final Loop loop;
-    private final ShardTable hosted;
+    final ShardTable hosted;
     private final Function<HostedShard, HostedShard.Listener> listeners;
     public final FailureDetector failureDetector;
     public final ReplicaHost host;

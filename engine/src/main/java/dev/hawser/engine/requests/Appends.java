@@ -5,7 +5,6 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
-import dev.hawser.consensus.ReplicaPeeks;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.history.Histories;
@@ -113,7 +112,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private boolean takesProposals() {
-        return !shard.isDropped() && shard.replica.takesProposals();
+        return shard.row.takesProposals();
     }
 
     private void decidePlain(PendingAppend append) {
@@ -142,7 +141,7 @@ public final class Appends implements HostedShard.Listener {
      * still open. Any other success has to wait for that one's.
      */
     private boolean waitsFor(@Nullable PendingAppend before, PendingAppend append) {
-        if (before == null || (Objects.requireNonNull(before.position).term() == shard.replica.term()
+        if (before == null || (Objects.requireNonNull(before.position).term() == shard.row.term()
                 && !lookup(append).repeats())) {
             return false;
         }
@@ -240,7 +239,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private @Nullable RecentStreams writtenThisTerm() {
-        return written != null && written.term() == shard.replica.term() ? written : null;
+        return written != null && written.term() == shard.row.term() ? written : null;
     }
 
     private void redirect(PendingWrite append) {
@@ -295,7 +294,7 @@ public final class Appends implements HostedShard.Listener {
         boolean repeats = lookup(append).repeats();
         if (repeats && !waitsForAudit(append)) {
             Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
-            long term = shard.replica.term();
+            long term = shard.row.term();
             long deadline = loop.now() + loop.timeouts.archiveRead();
             loop.platform.offload(false, () -> {
                 unfinished.resume(term, append, overlap);
@@ -388,7 +387,7 @@ public final class Appends implements HostedShard.Listener {
                     "the tenant is over its quota of " + append.bytesPerSecond() + " bytes a second "
                             + (append.isSave() ? "for saves" : "on this shard"));
         } else {
-            append.position = shard.replica.propose(body);
+            append.position = shard.row.propose(body);
             append.sections = body.sections();
             remember(append.sections, append.position);
             proposed.add(append);
@@ -428,7 +427,8 @@ public final class Appends implements HostedShard.Listener {
     public void onCommit() {
         while (!proposed.isEmpty() && !shard.isDropped()) {
             LogPosition position = Objects.requireNonNull(proposed.getFirst().position);
-            if (position.index() > shard.committed() || !shard.replica.log().holds(position)) {
+            if (position.index() > shard.committed()
+                    || !(shard.row.leadsIn(position.term()) || shard.replica.log().holds(position))) {
                 return;
             }
             PendingWrite append = release();
@@ -484,15 +484,6 @@ public final class Appends implements HostedShard.Listener {
                 : new Token(shard.id, position).encode(loop.cluster(), tenantId);
     }
 
-    @Override
-    public long peekToCommit(int depth) {
-        if (depth < 2) {
-            return depth == 0 ? proposedBytes : proposed.size() + lane.peek();
-        }
-        PendingWrite first = proposed.peekFirst();
-        return first == null ? 0 : first.peek(depth - 2);
-    }
-
     /** For {@link ReadAhead}: what {@link #submit} reads. */
     long peekToSubmit(int depth) {
         if (depth == 0) {
@@ -500,7 +491,7 @@ public final class Appends implements HostedShard.Listener {
         }
         return depth == 1
                 ? lane.peek() + proposed.size() + shard.firstCommit + (written == null ? 0 : written.term())
-                : ReplicaPeeks.toPropose(shard.replica, depth - 2) + (written == null ? 0 : written.peek())
+                : shard.row.term() + (written == null ? 0 : written.peek())
                         + proposed.size();
     }
 }

@@ -36,7 +36,7 @@ public abstract class Check implements Watcher {
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
                 new Landmarks(world), new BlockLandmarks(world), new WayBack(world),
-                new OnlyArchivedIsTrimmed(world), new WholeDirectory(world))
+                new OnlyArchivedIsTrimmed(world), new WholeDirectory(world), new SteadyRows(world))
                 .forEach(world::watch);
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,8 @@ final class Snapshot {
             if (!type.getPackageName().equals(Replica.class.getPackageName())) {
                 return new Field[0];
             }
-            Field[] fields = Arrays.stream(type.getDeclaredFields())
+            Field[] fields = Stream
+                    .concat(Arrays.stream(get(type.getSuperclass())), Arrays.stream(type.getDeclaredFields()))
                     .filter(field -> !Modifier.isStatic(field.getModifiers()) && !RESENDING.contains(field.getName())
                             && field.getType() != Replica.class)
                     .toArray(Field[]::new);
