@@ -40,6 +40,7 @@
     <!-- Test classes run in one JVM for each eight cores, so that no live cluster starves another. -->
     <forkCount>0.125C</forkCount>
     <accp.platform>linux-x86_64</accp.platform>
+    <zstd.platform>linux_amd64</zstd.platform>
     <!-- Netty returns a future from every call, and reports failures through the pipeline instead. -->
     <errorprone.checks>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
   </properties>
@@ -72,6 +73,13 @@
         <artifactId>AmazonCorrettoCryptoProvider</artifactId>
         <version>2.5.0</version>
         <classifier>${accp.platform}</classifier>
+      </dependency>
+      <!-- Another version may compress to other bytes: see BodyPageTest. -->
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-28</version>
+        <classifier>${zstd.platform}</classifier>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>
@@ -258,21 +266,21 @@
   </build>
 
   <profiles>
-    <!-- The signature library ships one native build for each platform. -->
+    <!-- The libraries for signatures and compression ship one native build for each platform. -->
     <profile>
       <id>linux-aarch_64</id>
       <activation><os><name>linux</name><arch>aarch64</arch></os></activation>
-      <properties><accp.platform>linux-aarch_64</accp.platform></properties>
+      <properties><accp.platform>linux-aarch_64</accp.platform><zstd.platform>linux_aarch64</zstd.platform></properties>
     </profile>
     <profile>
       <id>osx-aarch_64</id>
       <activation><os><family>mac</family><arch>aarch64</arch></os></activation>
-      <properties><accp.platform>osx-aarch_64</accp.platform></properties>
+      <properties><accp.platform>osx-aarch_64</accp.platform><zstd.platform>darwin_aarch64</zstd.platform></properties>
     </profile>
     <profile>
       <id>osx-x86_64</id>
       <activation><os><family>mac</family><arch>x86_64</arch></os></activation>
-      <properties><accp.platform>osx-x86_64</accp.platform></properties>
+      <properties><accp.platform>osx-x86_64</accp.platform><zstd.platform>darwin_x86_64</zstd.platform></properties>
     </profile>
     <!-- See bench/pom.xml. -->
     <profile>

@@ -19,5 +19,10 @@
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
       <classifier>${accp.platform}</classifier>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <classifier>${zstd.platform}</classifier>
+    </dependency>
   </dependencies>
 </project>

@@ -37,6 +37,7 @@
     <dependencySet>
       <includes>
         <include>software.amazon.cryptools:*</include>
+        <include>com.github.luben:zstd-jni</include>
         <include>io.netty:netty-tcnative-boringssl-static</include>
         <include>io.netty:netty-transport-native-epoll</include>
       </includes>

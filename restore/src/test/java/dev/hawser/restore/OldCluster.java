@@ -7,8 +7,9 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryPacks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
-import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
@@ -206,18 +207,13 @@ final class OldCluster {
             Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, clock += 1000,
                     new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
                             List.of(Event.binary("e" + control.index(), "", new byte[9])))));
-            Volume volume = new Volume();
+            // As in a cluster that was upgraded after its first volume.
+            Volume volume = Volume.empty(previous != null, new VolumeBuffer());
             for (Entry entry : quiet ? List.of(control) : List.of(control, event)) {
                 volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
             }
-            long attempt = random.nextLong();
-            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt,
-                    volume.upload(objects, attempt, () -> {}),
-                    (_, _) -> true, volume);
-            Base base = null;
-            while (base == null) {
-                base = builder.step();
-            }
+            Base base = BaseBuilder.writing(objects, previous, volume.upload(objects, random.nextLong()),
+                    (_, _) -> true, new VolumeBuffer()).build();
             ArchiveStatement statement = new ArchiveStatement(shard, generation, base.previous(), base.end(),
                     base.digest());
             catalog.put(new ArchiveCertificate(statement, seals(statement.digest(cluster))), random);

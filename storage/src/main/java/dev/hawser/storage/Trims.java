@@ -1,5 +1,6 @@
 package dev.hawser.storage;
 
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import java.io.IOException;
@@ -31,10 +32,11 @@ public interface Trims {
     /** Whether a copy of this size would leave the room that the log needs. */
     boolean hasRoomToKeep(long bytes) throws IOException;
 
-    /** Durably stores a copy of an archived object, in place of any other. The caller checks it whenever it reads it. */
+    /** Durably stores a copy of an archived object, in place of any other. */
     void keep(int shard, ObjectId object, byte[] bytes) throws IOException;
 
-    byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException;
+    /** A page of such a copy, checked against its hash, or null. */
+    byte @Nullable [] kept(int shard, PageRef page);
 
     /** Puts a page of an archived table in a cache on this disk, which may drop it at any time. */
     void shelve(PageRef page, byte[] bytes);
@@ -42,6 +44,6 @@ public interface Trims {
     /** The page from that cache, checked against its hash, or null. */
     byte @Nullable [] shelved(PageRef page);
 
-    /** Deletes the copies that no base names. Every base must be durable, and none be on its way. */
-    void sweepKept() throws IOException;
+    /** Deletes the copies that no base names as {@link Base#kept(long) kept}. Every base must be durable, and none be on its way. */
+    void sweepKept(long mostLeafBytes) throws IOException;
 }

@@ -377,7 +377,7 @@ class TrimTest {
         List<SealedBatch> log = logs.get(shard);
         SealedBatch last = log.get(end - 1);
         Base base = new Base(shard, Hash.ZERO, 0, 0, last.end(), last.signedHead(), log.getFirst().first(),
-                Base.Totals.NONE, List.of(), List.of());
+                Base.Totals.NONE, List.of(), List.of(), null);
         return new StoredBase(
                 new ArchiveCertificate(new ArchiveStatement(shard, 0, Hash.ZERO, last.end(), base.digest()), List.of()),
                 base, log.get(through - 1).end());

@@ -8,7 +8,9 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -20,6 +22,9 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * Makes every call to a store end in time, and fail only with {@link StoreException}. Nothing can make a thread return from
@@ -37,6 +42,10 @@ final class GuardedStore implements ObjectStore {
     /** Calls to a mount that was replaced never return, and so many threads are the most that all such hangs may keep. */
     private static final int MOST_CALLS = 8 * CALLS_A_HANG;
 
+    /** Of one caller's requests, and of all calls while any caller gets more than one at a time. */
+    static final int MOST_TOGETHER = 128;
+    private static final int CALLS_WHEN_CROWDED = CALLS_A_HANG / 2;
+
     private final ObjectStore store;
     private final Duration patience;
     private final Set<FutureTask<?>> calls = ConcurrentHashMap.newKeySet();
@@ -51,8 +60,25 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public void put(String name, Content content) {
+        putAll(Map.of(name, content));
+    }
+
+    @Override
+    public void putAll(Map<String, Content> objects) {
         AtomicBoolean over = new AtomicBoolean();
-        Content lent = new Content(content.size(), () -> new FilterInputStream(content.open()) {
+        try {
+            callAll(objects.entrySet().stream()
+                    .map(object -> new Request<>("write " + object.getKey() + " to", object.getValue().size(), () -> {
+                        store.put(object.getKey(), lent(object.getValue(), over));
+                        return true;
+                    })).toList());
+        } finally {
+            over.set(true);
+        }
+    }
+
+    private static Content lent(Content content, AtomicBoolean over) {
+        return new Content(content.size(), () -> new FilterInputStream(content.open()) {
             @Override
             public int read(byte[] into, int from, int length) throws IOException {
                 int count = in.read(into, from, length);
@@ -62,19 +88,17 @@ final class GuardedStore implements ObjectStore {
                 return count;
             }
         });
-        try {
-            call("write " + name + " to", content.size(), () -> {
-                store.put(name, lent);
-                return true;
-            });
-        } finally {
-            over.set(true);
-        }
     }
 
     @Override
     public byte[] get(String name, long offset, int length) {
-        return call("read " + name + " from", length, () -> store.get(name, offset, length));
+        return getAll(List.of(new Part(name, offset, length))).getFirst();
+    }
+
+    @Override
+    public List<byte[]> getAll(List<Part> parts) {
+        return callAll(parts.stream().map(part -> new Request<>("read " + part.name() + " from", part.length(),
+                () -> store.get(part.name(), part.offset(), part.length()))).toList());
     }
 
     @Override
@@ -159,27 +183,67 @@ final class GuardedStore implements ObjectStore {
         }
     }
 
+    private record Request<T>(String verb, long bytes, Callable<T> work) {}
+
     <T> T call(String verb, long bytes, Callable<T> work) {
-        boolean isTrial = admit(verb);
-        long millis = patience.toMillis() + bytes / LEAST_BYTES_PER_MILLI;
-        StandIn standIn = StandIn.ofThisThread();
-        FutureTask<T> call = new FutureTask<>(standIn.timed(work));
-        calls.add(call);
-        if (closed) {
-            call.cancel(false);
+        return callAll(List.of(new Request<>(verb, bytes, work))).getFirst();
+    }
+
+    /** They have one deadline, and the first failure ends them all. */
+    private <T> List<T> callAll(List<Request<T>> requests) {
+        if (requests.isEmpty()) {
+            return List.of();
         }
-        standIn.start(call, () -> calls.remove(call));
-        try {
-            T result = call.get(millis, TimeUnit.MILLISECONDS);
-            if (isTrial) {
-                hangIsOver();
+        String verb = requests.getFirst().verb;
+        boolean isTrial = admit(verb);
+        StandIn standIn = StandIn.ofThisThread();
+        AtomicInteger next = new AtomicInteger();
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(requests.size());
+        Callable<Boolean> work = standIn.timed(() -> {
+            for (int at; (at = next.getAndIncrement()) < requests.size();) {
+                results.set(at, attempt(requests.get(at), () -> next.set(requests.size())));
             }
-            return result;
+            return true;
+        });
+        List<FutureTask<Boolean>> workers = new ArrayList<>();
+        do {
+            FutureTask<Boolean> call = new FutureTask<>(work);
+            calls.add(call);
+            if (closed) {
+                call.cancel(false);
+            }
+            standIn.start(call, !workers.isEmpty(), () -> calls.remove(call));
+            workers.add(call);
+        } while (workers.size() < Math.min(requests.size(), MOST_TOGETHER) && next.get() < requests.size()
+                && calls.size() < CALLS_WHEN_CROWDED);
+        await(workers, verb,
+                patience.toMillis() + requests.stream().mapToLong(Request::bytes).sum() / LEAST_BYTES_PER_MILLI);
+        if (isTrial) {
+            hangIsOver();
+        }
+        return IntStream.range(0, requests.size()).mapToObj(results::get).toList();
+    }
+
+    private <T> T attempt(Request<T> request, Runnable onFailure) {
+        try {
+            StandIn.requireAwaited();
+            return request.work.call();
+        } catch (Exception thrown) {
+            onFailure.run();
+            throw contained(request.verb, thrown);
+        }
+    }
+
+    private void await(List<FutureTask<Boolean>> workers, String verb, long millis) {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+        try {
+            for (FutureTask<Boolean> worker : workers) {
+                worker.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+            }
         } catch (ExecutionException thrown) {
             throw contained(verb, Objects.requireNonNull(thrown.getCause()));
         } catch (TimeoutException | CancellationException | InterruptedException givenUp) {
-            call.cancel(false);
-            standIn.leaveBehind();
+            StandIn.ofThisThread().leaveBehind();
             if (givenUp instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
                 throw failure(verb, "it has not answered in time");
@@ -187,6 +251,8 @@ final class GuardedStore implements ObjectStore {
             throw failure(verb, givenUp instanceof TimeoutException
                     ? "it has not answered in " + millis / 1000 + " s"
                     : "it is no longer in use");
+        } finally {
+            workers.forEach(worker -> worker.cancel(false));
         }
     }
 

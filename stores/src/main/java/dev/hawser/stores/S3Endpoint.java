@@ -40,6 +40,11 @@ final class S3Endpoint {
     /** S3 refuses a signature that is 15 minutes off. */
     private static final Duration TOLERATED_SKEW = Duration.ofMinutes(4);
 
+    static {
+        // The JDK keeps only five idle connections, so most requests that are made together would each need a handshake.
+        System.getProperties().putIfAbsent("http.maxConnections", "" + GuardedStore.MOST_TOGETHER);
+    }
+
     /** The server's answer, if that is not a success. */
     static final class Refusal extends IOException {
         private static final long serialVersionUID = 1;

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StandIn {
     private static final int IDLE_SECONDS = 10;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadFactory FACTORY = Thread.ofPlatform().name("hawser-archive-call").daemon().factory();
     private static final ThreadLocal<StandIn> OF_THREAD = ThreadLocal.withInitial(StandIn::new);
     /** On a stand-in's own thread, the call that it makes. */
     private static final ScopedValue<Future<?>> CALL = ScopedValue.newInstance();
@@ -36,7 +38,7 @@ public final class StandIn {
 
     private static ExecutorService newThread() {
         return new ThreadPoolExecutor(0, 1, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("hawser-archive-call").daemon().factory());
+                FACTORY);
     }
 
     <T> Callable<T> timed(Callable<T> work) {
@@ -50,11 +52,17 @@ public final class StandIn {
         };
     }
 
-    void start(FutureTask<?> call, Runnable afterwards) {
-        thread.execute(() -> {
+    /** @param beside whether another call of the same caller is under way, so that this one needs a thread of its own */
+    void start(FutureTask<?> call, boolean beside, Runnable afterwards) {
+        Runnable task = () -> {
             ScopedValue.where(CALL, call).run(call);
             afterwards.run();
-        });
+        };
+        if (beside) {
+            FACTORY.newThread(task).start();
+        } else {
+            thread.execute(task);
+        }
     }
 
     /** For a store, between the steps of a call: throws if nobody waits for that any more. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -15,11 +16,16 @@ import dev.hawser.archive.store.StoreException.Kind;
 import java.io.InputStream;
 import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +121,25 @@ class GuardedStoreTest extends StoreContract {
     @AfterEach
     void endTheHang() {
         mount.release(2 * GuardedStore.CALLS_A_HANG);
+    }
+
+    @Test
+    void requestsThatAreMadeTogetherAreUnderWayAtOnce() {
+        int count = 50;
+        CyclicBarrier all = new CyclicBarrier(count);
+        FaultyStore slow = new FaultyStore(new MemoryStore(), new SplittableRandom(1),
+                _ -> assertDoesNotThrow(() -> all.await()))
+                .set(FaultyStore.Fault.SLOW, 1);
+        Map<String, Content> objects = new LinkedHashMap<>();
+        IntStream.range(0, count).forEach(at -> objects.put("o" + at, Content.of(new byte[]{0, (byte) at})));
+        List<ObjectStore.Part> parts = objects.keySet().stream().map(name -> new ObjectStore.Part(name, 1, 1)).toList();
+        try (GuardedStore guarded = new GuardedStore(slow, Duration.ofMinutes(1))) {
+            guarded.putAll(objects);
+            assertEquals(IntStream.range(0, count).boxed().toList(),
+                    guarded.getAll(parts).stream().map(bytes -> (int) bytes[0]).toList());
+            slow.hide("o31"::equals);
+            assertEquals("o31", assertThrows(StoreException.class, () -> guarded.getAll(parts)).missingName());
+        }
     }
 
     @Test

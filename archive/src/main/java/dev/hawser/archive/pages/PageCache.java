@@ -12,6 +12,7 @@ public final class PageCache {
     private final long capacity;
     private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
     private long bytes;
+    private long reserved;
 
     public PageCache(long capacity) {
         this.capacity = capacity;
@@ -21,12 +22,12 @@ public final class PageCache {
         return capacity;
     }
 
-    synchronized @Nullable Object get(Object key) {
+    public synchronized @Nullable Object get(Object key) {
         Held found = held.get(key);
         return found == null ? null : found.value;
     }
 
-    synchronized void put(Object key, Object value, int weight) {
+    public synchronized void put(Object key, Object value, int weight) {
         remove(key);
         held.put(key, new Held(value, weight));
         bytes += weight;
@@ -34,6 +35,17 @@ public final class PageCache {
             bytes -= oldest.next().bytes;
             oldest.remove();
         }
+    }
+
+    /** For what is being fetched in order to be put here. Returns false if that would be more than all the room. */
+    synchronized boolean reserve(long more) {
+        boolean fits = reserved + more <= capacity;
+        reserved += fits ? more : 0;
+        return fits;
+    }
+
+    synchronized void release(long fewer) {
+        reserved -= fewer;
     }
 
     synchronized void remove(Object key) {

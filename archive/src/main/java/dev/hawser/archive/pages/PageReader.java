@@ -3,19 +3,33 @@ package dev.hawser.archive.pages;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's pages through a cache. No page is decoded before it has been checked. */
 public record PageReader(int shard, Source source, PageCache cache, Shelf shelf) {
     static final int LEAST_WINDOW_BYTES = 256 << 10;
     private static final int MOST_WINDOW_BYTES = 4 << 20;
+    /** Pages that are no further apart are fetched with one request. */
+    private static final int GAP_BYTES = 16 << 10;
 
     /** A page as it is cached, which can be many times its stored size. */
     public interface Decoded {
         /** About how much of the heap it takes. */
         int heapBytes();
     }
+
+    /** A page must be of the same kind whenever it is asked for. */
+    public record Kind<T extends Decoded>(Class<T> type, Function<byte[], T> decode) {}
 
     private record Window(int shard, ObjectId object, int offset) {}
 
@@ -28,29 +42,93 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
         return new PageCache(3L * scans * LEAST_WINDOW_BYTES);
     }
 
-    /** The page as {@code decode} makes it, which must be the same function whenever that page is asked for. */
-    public <T extends Decoded> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode) {
-        return decoded(page, type, decode, false);
+    public <T extends Decoded> T decoded(PageRef page, Kind<T> kind) {
+        T cached = atHand(page, kind);
+        return cached != null ? cached : remember(page, bytes(page), kind);
     }
 
-    /** The same, for a page that may be worth keeping on the shelf too. */
-    public <T extends Decoded> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode, boolean shelves) {
+    /** Fetches together those that are not cached. */
+    public <T extends Decoded> List<T> decoded(List<PageRef> pages, Kind<T> kind) {
+        Map<PageRef, T> found = new HashMap<>();
+        pages.forEach(page -> found.computeIfAbsent(page, _ -> atHand(page, kind)));
+        List<PageRef> missed = pages.stream().filter(page -> !found.containsKey(page)).distinct().toList();
+        Iterator<byte[]> fetched = bytes(missed).iterator();
+        missed.forEach(page -> found.put(page, remember(page, fetched.next(), kind)));
+        return pages.stream().map(page -> Objects.requireNonNull(found.get(page))).toList();
+    }
+
+    /** The page if it is cached, or on the shelf. */
+    public <T extends Decoded> @Nullable T atHand(PageRef page, Kind<T> kind) {
         Object cached = cache.get(page.hash());
-        if (type.isInstance(cached)) {
-            return type.cast(cached);
+        if (kind.type.isInstance(cached)) {
+            return kind.type.cast(cached);
         }
-        T decoded = decode.apply(shelves ? throughShelf(page) : bytes(page));
+        byte[] bytes = cached instanceof byte[] prefetched && page.matches(prefetched)
+                ? prefetched
+                : shelf.get().apply(page);
+        return bytes == null ? null : remember(page, bytes, kind);
+    }
+
+    /** Of bytes that have been checked. */
+    public <T extends Decoded> T remember(PageRef page, byte[] bytes, Kind<T> kind) {
+        T decoded = kind.decode.apply(bytes);
         cache.put(page.hash(), decoded, decoded.heapBytes());
         return decoded;
     }
 
-    private byte[] throughShelf(PageRef page) {
-        byte[] bytes = shelf.get().apply(page);
-        if (bytes == null) {
-            bytes = bytes(page);
-            shelf.put().accept(page, bytes);
+    public boolean isCached(PageRef page) {
+        return cache.get(page.hash()) != null;
+    }
+
+    /** Puts pages in the cache, where each is checked when it is first used. It does nothing if they would not fit. */
+    public void prefetch(List<PageRef> pages) {
+        List<PageRef> missed = pages.stream().filter(page -> !isCached(page)).toList();
+        long bytes = missed.stream().mapToLong(PageRef::length).sum();
+        if (cache.reserve(bytes)) {
+            try {
+                fetch(missed, (page, fetched) -> cache.put(page.hash(), fetched, fetched.length));
+            } finally {
+                cache.release(bytes);
+            }
         }
-        return bytes;
+    }
+
+    /** Fetches them together. */
+    public List<byte[]> bytes(List<PageRef> pages) {
+        Map<PageRef, byte[]> found = new HashMap<>();
+        fetch(pages, (page, fetched) -> found.put(page, checked(page, fetched, shard)));
+        return pages.stream().map(page -> Objects.requireNonNull(found.get(page))).toList();
+    }
+
+    private void fetch(List<PageRef> pages, BiConsumer<PageRef, byte[]> unchecked) {
+        if (pages.isEmpty()) {
+            return;
+        }
+        List<List<PageRef>> groups = neighbours(pages);
+        Iterator<byte[]> read = source.readAll(groups.stream().map(group -> new Source.Extent(group.getFirst().object(),
+                group.getFirst().offset(), group.getLast().end() - group.getFirst().offset())).toList()).iterator();
+        for (List<PageRef> group : groups) {
+            byte[] bytes = read.next();
+            for (PageRef page : group) {
+                int from = Math.min(bytes.length, page.offset() - group.getFirst().offset());
+                unchecked.accept(page,
+                        group.size() == 1 ? bytes : Arrays.copyOfRange(bytes, from, from + page.length()));
+            }
+        }
+    }
+
+    private static List<List<PageRef>> neighbours(List<PageRef> pages) {
+        List<List<PageRef>> groups = new ArrayList<>();
+        pages.stream().distinct().sorted(Comparator.<PageRef>comparingLong(page -> page.object().attempt())
+                .thenComparingInt(page -> page.object().number()).thenComparingInt(PageRef::offset)).forEach(page -> {
+                    PageRef last = groups.isEmpty() ? null : groups.getLast().getLast();
+                    if (last == null || !last.object().equals(page.object())
+                            || page.offset() - last.end() > GAP_BYTES) {
+                        groups.add(new ArrayList<>());
+                    }
+                    groups.getLast().add(page);
+                });
+        return groups;
     }
 
     public byte[] bytes(PageRef page) {

@@ -5,39 +5,73 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Packs the pages of one base into objects. A leader uploads each; every signer then finds it in the store. */
+/** Packs the pages of one base's tables into objects. A leader uploads each; every signer then finds it in the store. */
 public final class PageWriter {
     private static final int OBJECT_BYTES = 4 << 20;
 
-    private final ShardObjects objects;
-    private final boolean uploads;
-    private final WireWriter out = new WireWriter();
-    private final List<PageRef> written = new ArrayList<>();
-    private ObjectId object;
-    private long bytes;
+    /** What the writers of one base share. */
+    private static final class Series {
+        final List<PageRef> written = new ArrayList<>();
+        ObjectId next;
 
-    public PageWriter(ShardObjects objects, long attempt, boolean uploads) {
-        this.objects = objects;
-        this.uploads = uploads;
-        object = new ObjectId(attempt, 1);
+        Series(ObjectId first) {
+            next = first;
+        }
+
+        ObjectId take() {
+            ObjectId taken = next;
+            next = new ObjectId(taken.attempt(), taken.number() + 1);
+            return taken;
+        }
     }
 
-    public PageRef add(WireWriter page) {
+    private final ShardObjects objects;
+    private final boolean uploads;
+    private final Series series;
+    private final WireWriter out = new WireWriter();
+    private final List<PageRef> unflushed = new ArrayList<>();
+    /** Null between two objects. */
+    private @Nullable ObjectId object;
+
+    public PageWriter(ShardObjects objects, ObjectId first, boolean uploads) {
+        this(objects, new Series(first), uploads);
+    }
+
+    private PageWriter(ShardObjects objects, Series series, boolean uploads) {
+        this.objects = objects;
+        this.uploads = uploads;
+        this.series = series;
+    }
+
+    /** For pages of the same base that are to lie in other objects. */
+    public PageWriter beside() {
+        return new PageWriter(objects, series, uploads);
+    }
+
+    /** Of the same store, with no cache. */
+    public PageReader reader() {
+        return new PageReader(objects.shard(), objects, new PageCache(0));
+    }
+
+    public PageRef add(byte[] page, int length) {
+        ObjectId open = object == null ? series.take() : object;
+        object = open;
         int offset = out.size();
-        PageRef added = PageRef.of(object, out.raw(page.array(), 0, page.size()).array(), offset, page.size());
+        PageRef added = PageRef.of(open, out.raw(page, 0, length).array(), offset, length);
         if (out.size() >= OBJECT_BYTES) {
-            endObject();
+            end(open);
         }
         return added;
     }
 
-    private void endObject() {
-        settle(objects.name(object), out.array(), out.size());
-        written.add(PageRef.of(object, out.array(), 0, out.size()));
-        bytes += out.size();
+    private void end(ObjectId open) {
+        settle(objects.name(open), out.array(), out.size());
+        unflushed.add(PageRef.of(open, out.array(), 0, out.size()));
+        series.written.add(unflushed.getLast());
         out.reset();
-        object = new ObjectId(object.attempt(), object.number() + 1);
+        object = null;
     }
 
     public void settle(String name, byte[] content, int length) {
@@ -49,15 +83,16 @@ public final class PageWriter {
 
     /** Ends the present object, and returns all those since the last call. */
     public List<PageRef> flush() {
-        if (out.size() > 0) {
-            endObject();
+        if (object != null) {
+            end(object);
         }
-        List<PageRef> ended = List.copyOf(written);
-        written.clear();
+        List<PageRef> ended = List.copyOf(unflushed);
+        unflushed.clear();
         return ended;
     }
 
-    public long bytes() {
-        return bytes;
+    /** Every object that has been ended, here or {@link #beside} this. */
+    public List<PageRef> written() {
+        return List.copyOf(series.written);
     }
 }

@@ -9,7 +9,6 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -45,6 +44,17 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
     /** A page, checked. */
     public byte[] page(PageRef page) {
         return PageReader.checked(page, store.get(name(page.object()), page.offset(), page.length()), shard);
+    }
+
+    /** The same for several, which are fetched together. */
+    public List<byte[]> pages(List<PageRef> pages) {
+        return new PageReader(shard, this, new PageCache(0)).bytes(pages);
+    }
+
+    @Override
+    public List<byte[]> readAll(List<Extent> extents) {
+        return store.getAll(extents.stream()
+                .map(extent -> new ObjectStore.Part(name(extent.object()), extent.offset(), extent.length())).toList());
     }
 
     /** Checks pages that follow one another in one object, with one request. */
@@ -86,7 +96,7 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
 
     /** An upload that failed may have been stored, and one that succeeded may not. Only reading it settles that. */
     public void put(String name, byte[] bytes, int length) {
-        store.put(name, new Content(length, () -> new ByteArrayInputStream(bytes, 0, length)));
+        store.put(name, Content.of(bytes, 0, length));
     }
 
     /** Throws unless the object begins with these bytes. Nothing can ever refer to what may follow them. */

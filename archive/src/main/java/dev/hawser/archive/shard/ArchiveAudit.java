@@ -2,6 +2,7 @@ package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -22,12 +23,8 @@ public final class ArchiveAudit {
             Consumer<Base> checked) {
         for (Base base = objects.base(newest); base != null;) {
             Base previous = before(objects, base);
-            BaseBuilder builder = BaseBuilder.checking(objects, previous, base, verifies, new Volume());
-            Base made = null;
-            while (made == null) {
-                made = builder.step();
-            }
-            requireSame(objects, base, made);
+            requireSame(objects, base,
+                    BaseBuilder.checking(objects, previous, base, verifies, new VolumeBuffer()).build());
             checked.accept(base);
             base = previous;
         }

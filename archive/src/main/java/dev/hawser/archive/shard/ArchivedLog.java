@@ -1,15 +1,13 @@
 package dev.hawser.archive.shard;
 
+import dev.hawser.api.Limits;
+import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.archive.PageRef;
-import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
@@ -18,11 +16,13 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,30 +30,34 @@ import org.jspecify.annotations.Nullable;
  * pages' source. It remembers where it last read, so it is for one reader, and is cheap to make.
  */
 public final class ArchivedLog {
-    /** A reader whose next stretch is this near to its last will probably want those after it as well. */
-    private static final int NEAR_BYTES = 1 << 20;
-
     /** An entry's position, and the high half of its owner's id. */
     public record Slot(LogPosition position, long owner) {}
 
-    /** Where the stretch that ends at an index lies. */
-    public record Piece(long last, PageRef page) {}
+    /** Names a tenant's {@link Tally} in the cache. */
+    private record Counted(int shard, long through, Id128 tenant) {}
+
+    /** How far a tenant's entries in log order have been counted. */
+    private record Tally(long through, Usage usage) {
+        static final int HEAP_BYTES = 200;
+    }
 
     private final Hash cluster;
     private final Base base;
-    private final PageReader indexPages;
+    private final IndexTables tables;
     private final PageReader volumePages;
-    private @Nullable Slots slots;
-    private @Nullable Stretch stretch;
-    private @Nullable PageRef stretchPage;
-    private byte[] versionSought = {};
-    private int versionTable;
+    private @Nullable LogOrderReader inLogOrder;
+    private @Nullable TenantReader byTenant;
+    /** The rows of a range of one stream's versions, each under its last. The range may be read from either end. */
+    private Id128 expectedStream = Id128.ZERO;
+    private long expectedFrom;
+    private boolean expectedBackward;
+    private NavigableMap<Long, VersionRow> expected = Collections.emptyNavigableMap();
 
     /** The two readers have caches of their own, so that a long read does not push out what appends need. */
     public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
         this.cluster = cluster;
         this.base = base;
-        this.indexPages = indexPages;
+        tables = new IndexTables(base.index(), indexPages);
         this.volumePages = volumePages;
     }
 
@@ -61,67 +65,30 @@ public final class ArchivedLog {
         return base;
     }
 
+    private VolumeReader readerOf(long index) {
+        if (index > base.logOrderThrough()) {
+            return byTenant();
+        } else if (inLogOrder == null) {
+            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages);
+        }
+        return inLogOrder;
+    }
+
+    private TenantReader byTenant() {
+        if (byTenant == null) {
+            byTenant = new TenantReader(cluster, tables, volumePages);
+        }
+        return byTenant;
+    }
+
     /** Of an entry from 1 to the base's end, as for all that take an index. */
     public Slot slot(long index) {
-        if (slots == null || !slots.has(index)) {
-            PageRef page = pageOf(Keys.slots(index), index);
-            boolean scans = slots != null && slots.has(index - 1);
-            slots = scans
-                    ? Slots.decode(volumePages.inOrder(page, volumePages.sharedWindowBytes()))
-                    : volumePages.decoded(page, Slots.class, Slots::decode);
-        }
-        return slots.get(index);
+        return readerOf(index).slot(index);
     }
 
-    /** Reads, and so checks, the pages that hold the slots of a range of one volume's entries. */
-    public void requireSlots(long first, long last) {
-        for (long index = first; index <= last; index = (Math.ceilDiv(index, Slots.PER_PAGE) * Slots.PER_PAGE) + 1) {
-            volumePages.inOrder(pageOf(Keys.slots(index), index));
-        }
-    }
-
-    private PageRef pageOf(byte[] key, long index) {
-        Table table = base.index().get(tableOf(index));
-        return PageRef.read(new WireReader(Objects.requireNonNull(Tables.ceiling(indexPages, table, key)).value()));
-    }
-
-    /** The stretches from the one that holds an entry to the end of its volume. It reads none of them. */
-    public List<Piece> restOfVolume(long index) {
-        List<Piece> pieces = new ArrayList<>();
-        for (long next = index; next <= base.end().index(); next = pieces.getLast().last + 1) {
-            Row row = Objects.requireNonNull(
-                    Tables.ceiling(indexPages, base.index().get(tableOf(next)), Keys.stretch(next)));
-            PageRef page = PageRef.read(new WireReader(row.value()));
-            if (!pieces.isEmpty() && !pieces.getLast().page.object().equals(page.object())) {
-                break;
-            }
-            pieces.add(new Piece(Keys.lastIndexOf(row.key()), page));
-        }
-        return pieces;
-    }
-
-    private int tableOf(long index) {
-        int at = 0;
-        while (base.index().get(at).lastIndex() < index) {
-            at++;
-        }
-        return at;
-    }
-
-    /** The stretch that holds an entry, in the form in which it was archived. */
+    /** The stretch that holds an entry. */
     public Stretch stretch(long index) {
-        if (stretch == null || index < stretch.firstIndex() || index > stretch.end().index()) {
-            PageRef page = pageOf(Keys.stretch(index), index);
-            boolean near = stretchPage != null && stretchPage.object().equals(page.object())
-                    && Math.abs(stretchPage.offset() - page.offset()) < NEAR_BYTES;
-            int window = volumePages.sharedWindowBytes();
-            byte[] bytes = near || volumePages.hasWindow(page, window)
-                    ? volumePages.inOrder(page, window)
-                    : volumePages.bytes(page);
-            stretch = Volume.readStretch(cluster, new WireReader(bytes));
-            stretchPage = page;
-        }
-        return stretch;
+        return readerOf(index).stretch(index);
     }
 
     /** The sealed batch that holds an entry. */
@@ -131,71 +98,124 @@ public final class ArchivedLog {
     }
 
     public Entry entry(long index) {
-        Stretch holding = stretch(index);
-        int place = (int) (index - holding.firstIndex());
-        return holding instanceof Run run ? run.entries().entry(place) : ((SealedBatch) holding).entries().get(place);
+        return Entry.read(cluster, new WireReader(readerOf(index).encoding(index)));
     }
 
     public EntryView view(long index) {
-        byte[] bytes;
-        if (stretch(index) instanceof Run run) {
-            Block block = run.entries();
-            int place = (int) (index - run.firstIndex());
-            bytes = Arrays.copyOfRange(block.bytes(), block.start(place), block.end(place));
-        } else {
-            WireWriter out = new WireWriter();
-            entry(index).write(out);
-            bytes = out.toBytes();
-        }
+        byte[] bytes = readerOf(index).encoding(index);
         return new EntryView(cluster, bytes, bytes.length);
     }
 
-    /** An index, not below {@code from}, before which no entry from there on has a sought event. It may lie past the end. */
-    public long skipTo(Sought sought, long from) {
-        return from;
+    /**
+     * An index, not below {@code from}, before which no entry from there on has a sought event. It may lie past the end. Volumes in
+     * log order have no rows for tenants, so nothing of those is skipped.
+     *
+     * @param heads these alone say where a tenant begins and ends
+     */
+    public long skipTo(PageReader heads, Sought sought, long from) {
+        if (from <= base.logOrderThrough()) {
+            return from;
+        }
+        Id128 tenant = Objects.requireNonNullElse(sought.tenant(), Id128.ZERO);
+        TenantRow all = TenantRow.find(heads, base, tenant);
+        if (all == null || !all.mayHave(sought, from)) {
+            return Long.MAX_VALUE;
+        }
+        boolean takesAll = sought.sinceMillis() <= all.leastMillis() && sought.lastMillis() >= all.greatestMillis();
+        return takesAll && (from <= all.firstIndex() || sought.tenant() == null)
+                ? Math.max(from, all.firstIndex())
+                : tables.skipTo(tenant, sought, from, all.lastIndex());
     }
 
     /** A tenant's part of all that the base covers. */
-    public Usage usage(Id128 tenant) {
-        Usage usage = Usage.NONE;
-        for (long index = 1; index <= base.end().index(); index++) {
-            usage = slot(index).owner() == tenant.high() ? usage.plus(Usage.of(view(index), tenant)) : usage;
+    public Usage usage(PageReader heads, Id128 tenant) {
+        TenantRow all = TenantRow.find(heads, base, tenant);
+        return usageInLogOrder(tenant).plus(all == null ? Usage.NONE : all.usage());
+    }
+
+    /** Only the entries themselves say. A count that runs out of time goes on from there when it is asked for again. */
+    private Usage usageInLogOrder(Id128 tenant) {
+        Counted key = new Counted(base.shard(), base.logOrderThrough(), tenant);
+        PageCache cache = tables.pages().cache();
+        Tally tally = cache.get(key) instanceof Tally known ? known : new Tally(0, Usage.NONE);
+        for (long index = tally.through + 1; index <= key.through; index++) {
+            tally = new Tally(index,
+                    slot(index).owner() == tenant.high()
+                            ? tally.usage.plus(Usage.of(view(index), tenant))
+                            : tally.usage);
+            cache.put(key, tally, Tally.HEAP_BYTES);
         }
-        return usage;
+        return tally.usage;
+    }
+
+    /** Finds where these versions lie, so that their entries are fetched together when the first is sought. {@code last} may be the lower. */
+    public void expectVersions(Id128 stream, StreamHead head, long first, long last) {
+        expectedStream = stream;
+        expectedFrom = Math.min(first, last);
+        expectedBackward = last < first;
+        expected = Collections.emptyNavigableMap();
+        expected = versions(stream, head, expectedFrom, Math.max(first, last));
+    }
+
+    private NavigableMap<Long, VersionRow> versions(Id128 stream, StreamHead head, long least, long greatest) {
+        NavigableMap<Long, VersionRow> rows = new TreeMap<>();
+        byte[] from = Keys.version(stream, least);
+        tables.rows(head.firstIndex(), head.index(), from, Keys.version(stream, greatest)).forEach(row -> {
+            if (Keys.haveOneStream(from, row.key()) && rows.ceilingKey(greatest) == null) {
+                rows.put(Keys.versionOf(row.key()), VersionRow.decode(row.value()));
+            }
+        });
+        return rows;
     }
 
     /** The index of the entry that holds a version of a stream, or 0. */
     public long findVersion(Id128 stream, StreamHead head, long version) {
-        if (version < 1 || version >= head.version()) {
-            return version == head.version() ? head.index() : 0;
+        if (version < 1 || version > head.version()) {
+            return 0;
         }
-        byte[] key = Keys.version(stream, version);
-        boolean goesOn = Keys.haveOneStream(key, versionSought) && Arrays.compareUnsigned(versionSought, key) <= 0;
-        for (int at = goesOn ? versionTable : tableOf(head.firstIndex()); at < base.index().size(); at++) {
-            Row row = Tables.ceiling(indexPages, base.index().get(at), key);
-            if (row != null && Keys.haveOneStream(key, row.key())) {
-                versionSought = key;
-                versionTable = at;
-                return new WireReader(row.value()).number();
-            }
+        Map.Entry<Long, VersionRow> row = stream.equals(expectedStream) && version >= expectedFrom
+                ? expected.ceilingEntry(version)
+                : null;
+        if (row != null) {
+            fetchFrom(row);
+        } else if (version == head.version()) {
+            return head.index();
+        } else {
+            row = versions(stream, head, version, version).firstEntry();
         }
-        return 0;
+        return row == null ? 0 : row.getValue().index();
     }
 
-    /** The index of the entry that holds an event, or 0 if none does through {@code through}. */
-    public long findEvent(Id128 stream, StreamHead head, Id128 event, long through) {
+    /** As much as one page of a read can take. */
+    private void fetchFrom(Map.Entry<Long, VersionRow> first) {
+        if (first.getValue().page() == null || byTenant().isExpected(first.getValue().index())) {
+            return;
+        }
+        List<VersionRow> wanted = new ArrayList<>();
+        long bytes = 0;
+        for (VersionRow row : (expectedBackward ? expected.descendingMap() : expected).tailMap(first.getKey(), true)
+                .values()) {
+            if (row.page() == null || bytes >= Limits.PAGE_BYTES) {
+                break;
+            }
+            wanted.add(row);
+            bytes += row.bytes();
+        }
+        byTenant().expect(wanted);
+    }
+
+    /** The index of an entry that holds one of a stream's events, or 0 if none does through {@code through}. Of two with the same id, it is the first. */
+    public long findEvent(Id128 stream, StreamHead head, List<Id128> events, long through) {
         if (head.firstIndex() > through) {
             return 0;
         }
-        byte[] key = Keys.event(stream, event);
-        List<Table> tables = base.index().subList(tableOf(head.firstIndex()),
-                tableOf(Math.min(head.index(), through)) + 1);
-        for (Table table : tables) {
-            byte[] value = Tables.get(indexPages, table, key);
-            if (value != null) {
-                return new WireReader(value).number();
-            }
+        List<Tables.Probe> probes = new ArrayList<>();
+        for (Id128 event : events) {
+            byte[] key = Keys.event(stream, event);
+            tables.between(head.firstIndex(), Math.min(head.index(), through))
+                    .forEach(table -> probes.add(new Tables.Probe(table, key)));
         }
-        return 0;
+        List<byte[]> found = Tables.get(tables.pages(), probes);
+        return found.isEmpty() ? 0 : new WireReader(found.getFirst()).number();
     }
 }

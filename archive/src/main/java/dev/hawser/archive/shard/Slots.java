@@ -10,6 +10,7 @@ import java.util.List;
 
 /** A page of consecutive entries' positions and owners. Tokens are checked, and neighbours passed over, without a body. */
 record Slots(List<ArchivedLog.Slot> slots) implements PageReader.Decoded {
+    static final PageReader.Kind<Slots> KIND = new PageReader.Kind<>(Slots.class, Slots::decode);
     static final int PER_PAGE = 512;
     private static final int SLOT_BYTES = 120;
 

@@ -1,7 +1,6 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.table.Merge;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
@@ -24,20 +23,26 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared, and never changed
 public record StreamHead(long version, long index, long firstIndex, byte[] greatestId) {
-    static final Merge.Rule RULE = new Merge.Rule(4, true,
-            (older, newer) -> older.length == 0 ? older : decode(older).followedBy(decode(newer)).encode());
 
     /** Null if the base has no event of that stream. */
     public static @Nullable StreamHead find(PageReader pages, Base base, Id128 stream) {
-        byte[] key = Keys.head(stream);
         StreamHead head = null;
-        for (Table table : base.heads()) {
-            byte[] value = Tables.get(pages, table, key);
-            if (value != null) {
-                head = head == null ? decode(value) : head.followedBy(decode(value));
-            }
+        for (byte[] value : Tables.get(pages, base.heads(), Keys.head(stream))) {
+            head = head == null ? decode(value) : head.with(decode(value));
         }
         return head;
+    }
+
+    /** The same from the newest table that has it, so only its version and index are those of the whole stream. */
+    public static @Nullable StreamHead newest(PageReader pages, Base base, Id128 stream) {
+        byte[] key = Keys.head(stream);
+        for (Table table : base.heads().reversed()) {
+            List<byte[]> found = Tables.get(pages, List.of(table), key);
+            if (!found.isEmpty()) {
+                return decode(found.getFirst());
+            }
+        }
+        return null;
     }
 
     /** The first few of a tenant's archived streams from a name on, in the order of their names' bytes. */
@@ -72,8 +77,10 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
         return id.length != other.length ? id.length - other.length : Arrays.compareUnsigned(id, other);
     }
 
-    StreamHead followedBy(StreamHead later) {
-        return new StreamHead(later.version, later.index, firstIndex, greater(greatestId, later.greatestId));
+    StreamHead with(StreamHead other) {
+        StreamHead later = other.index >= index ? other : this;
+        return new StreamHead(later.version, later.index, Math.min(firstIndex, other.firstIndex),
+                greater(greatestId, other.greatestId));
     }
 
     byte[] encode() {
@@ -81,7 +88,7 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
                 .toBytes();
     }
 
-    private static StreamHead decode(byte[] value) {
+    static StreamHead decode(byte[] value) {
         WireReader in = new WireReader(value);
         return new StreamHead(in.number(), in.number(), in.number(), in.bytes());
     }

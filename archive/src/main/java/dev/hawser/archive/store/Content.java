@@ -17,6 +17,10 @@ public record Content(long size, Source source) {
         return of(List.of(bytes));
     }
 
+    public static Content of(byte[] bytes, int from, int length) {
+        return new Content(length, () -> new ByteArrayInputStream(bytes, from, length));
+    }
+
     public static Content of(List<byte[]> parts) {
         return new Content(parts.stream().mapToLong(part -> part.length).sum(), () -> new SequenceInputStream(
                 Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList())));

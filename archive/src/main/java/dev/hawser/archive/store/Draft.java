@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Lies over a store, so that objects can be made and read back before any is uploaded. It holds one that it is told to keep,
+ * Lies over a store, so that objects can be made and read back before any is uploaded. It holds those that it is told to keep,
  * and the last that was put. For one thread at a time.
  */
 public final class Draft implements ObjectStore {
@@ -18,8 +18,9 @@ public final class Draft implements ObjectStore {
         this.store = store;
     }
 
-    public void keep(String name, byte[] bytes) {
-        kept.objects().put(name, bytes);
+    /** Where to put what it is to keep. */
+    public MemoryStore kept() {
+        return kept;
     }
 
     /** Uploads what it keeps, and sees it in the store. From now on, what is put goes there. */

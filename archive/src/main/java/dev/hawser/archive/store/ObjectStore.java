@@ -2,6 +2,7 @@ package dev.hawser.archive.store;
 
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 public interface ObjectStore extends AutoCloseable {
     record Item(String name, long size) {}
 
+    record Part(String name, long offset, int length) {}
+
     /**
      * Stores the object durably, unless the name is taken: then it changes nothing, and returns. A call that fails may
      * have stored it too. Only reading it back shows what the name holds.
@@ -22,6 +25,16 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Exactly those bytes of the object. */
     byte[] get(String name, long offset, int length);
+
+    /** As {@link #put} for each, in any order or at once. */
+    default void putAll(Map<String, Content> objects) {
+        objects.forEach(this::put);
+    }
+
+    /** As {@link #get} for each, in any order or at once. */
+    default List<byte[]> getAll(List<Part> parts) {
+        return parts.stream().map(part -> get(part.name, part.offset, part.length)).toList();
+    }
 
     /** The object from an offset to its end. Closing the stream early does not fetch the rest. */
     InputStream open(String name, long offset);

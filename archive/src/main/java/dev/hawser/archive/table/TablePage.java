@@ -13,6 +13,8 @@ import java.util.List;
  * the value its {@link PageRef}, followed by its {@link Filter} if it is a leaf.
  */
 record TablePage(List<Row> rows) implements PageReader.Decoded {
+    static final PageReader.Kind<TablePage> KIND = new PageReader.Kind<>(TablePage.class, TablePage::decode);
+
     /** A row, the heads of its two arrays, and its place in the list. */
     private static final int ROW_BYTES = 72;
     private static final byte[] NOTHING = {};
@@ -35,6 +37,11 @@ record TablePage(List<Row> rows) implements PageReader.Decoded {
     @Override
     public int heapBytes() {
         return rows.stream().mapToInt(row -> ROW_BYTES + row.key().length + row.value().length).sum();
+    }
+
+    /** From one key on, through the first row that is at or after another. */
+    List<Row> between(byte[] from, byte[] to) {
+        return rows.subList(ceiling(from), Math.min(rows.size(), ceiling(to) + 1));
     }
 
     /** The place of the first row at or after a key, which is the count if there is none. */

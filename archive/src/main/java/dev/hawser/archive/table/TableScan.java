@@ -3,39 +3,59 @@ package dev.hawser.archive.table;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
-import dev.hawser.wire.WireReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** All of a table's rows, in order. */
+/** The rows of one level of a table from a key on, in order. It fetches many pages at a time, and caches none. */
 final class TableScan implements Iterator<Row> {
-    private final PageReader pages;
-    private final int height;
-    /** What is left of each page from the root down. */
-    private final ArrayDeque<Iterator<Row>> path = new ArrayDeque<>();
+    private static final int LEAF_BATCH_BYTES = 512 << 10;
+    private static final int BRANCH_BATCH_BYTES = 128 << 10;
 
-    TableScan(PageReader pages, Table table) {
+    private final PageReader pages;
+    private final byte[] from;
+    private final int batchBytes;
+    /** Null at the root. */
+    private final @Nullable TableScan above;
+    private final ArrayDeque<byte[]> fetched = new ArrayDeque<>();
+    private Iterator<Row> rows = Collections.emptyIterator();
+
+    /** Of the leaves. */
+    TableScan(PageReader pages, Table table, byte[] from) {
+        this(pages, table, from, 0);
+    }
+
+    private TableScan(PageReader pages, Table table, byte[] from, int height) {
         this.pages = pages;
-        height = table.height();
-        path.push(TablePage.decode(pages.bytes(table.root())).rows().iterator());
+        this.from = from;
+        batchBytes = height == 0 ? LEAF_BATCH_BYTES : BRANCH_BATCH_BYTES;
+        above = height == table.height() ? null : new TableScan(pages, table, from, height + 1);
+        if (above == null) {
+            fetched.add(pages.bytes(table.root()));
+        }
     }
 
     @Override
     public boolean hasNext() {
-        while (!path.isEmpty() && !(path.size() > height && path.getFirst().hasNext())) {
-            if (path.getFirst().hasNext()) {
-                PageRef below = PageRef.read(new WireReader(path.getFirst().next().value()));
-                byte[] page = path.size() == height ? pages.inOrder(below) : pages.bytes(below);
-                path.push(TablePage.decode(page).rows().iterator());
-            } else {
-                path.pop();
+        if (!rows.hasNext() && fetched.isEmpty() && above != null) {
+            List<PageRef> batch = new ArrayList<>();
+            for (int bytes = 0; bytes < batchBytes && above.hasNext(); bytes += batch.getLast().length()) {
+                batch.add(above.next().page());
             }
+            fetched.addAll(pages.bytes(batch));
         }
-        return !path.isEmpty();
+        if (!rows.hasNext() && !fetched.isEmpty()) {
+            TablePage page = TablePage.decode(fetched.remove());
+            rows = page.rows().listIterator(page.ceiling(from));
+        }
+        return rows.hasNext();
     }
 
     @Override
     public Row next() {
-        return path.getFirst().next();
+        return rows.next();
     }
 }

@@ -4,40 +4,163 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks rows up. A null is proved by the pages on the way down; a page that cannot be read is an exception. */
+/**
+ * Looks rows up. Absence is proved by the pages on the way down; a page that cannot be read is an exception. Lookups that are made
+ * together go down together, so any number of them wait for the store once for each level.
+ */
 public final class Tables {
-    private Tables() {}
+    /** One key of one table. */
+    public record Probe(Table table, byte[] key) {}
 
-    /** The value of a key. For one that is absent, a filter nearly always spares the leaf. */
-    public static byte @Nullable [] get(PageReader pages, Table table, byte[] key) {
-        Row row = descend(pages, table, key, true);
-        return row != null && Arrays.equals(row.key(), key) ? row.value() : null;
-    }
+    /** The rows from one key on, through the first that is at or after another. */
+    public record Range(Table table, byte[] from, byte[] to) {}
+
+    private record Visit(int range, PageRef page, int height) {}
+
+    private Tables() {}
 
     /** The first row at or after a key. */
     public static @Nullable Row ceiling(PageReader pages, Table table, byte[] key) {
-        return descend(pages, table, key, false);
-    }
-
-    private static @Nullable Row descend(PageReader pages, Table table, byte[] key, boolean exact) {
         PageRef at = table.root();
         for (int height = table.height();; height--) {
-            // Each new id that is not in order needs the way to a filter, and nearly none a leaf.
-            TablePage page = pages.decoded(at, TablePage.class, TablePage::decode,
-                    exact && (height > 0 || table.height() == 0));
+            TablePage page = pages.decoded(at, TablePage.KIND);
             int place = page.ceiling(key);
             Row row = place == page.rows().size() ? null : page.rows().get(place);
             if (row == null || height == 0) {
                 return row;
             }
-            WireReader value = new WireReader(row.value());
-            at = PageRef.read(value);
-            if (exact && height == 1 && !Filter.mayHold(row.value(), value.position(), Filter.hash(key))) {
-                return null;
+            at = row.page();
+        }
+    }
+
+    /** The rows of each range, in order. */
+    public static List<List<Row>> rows(PageReader pages, List<Range> ranges) {
+        List<List<Row>> found = new ArrayList<>();
+        List<Visit> visits = new ArrayList<>();
+        for (Range range : ranges) {
+            visits.add(new Visit(found.size(), range.table.root(), range.table.height()));
+            found.add(new ArrayList<>());
+        }
+        while (!visits.isEmpty()) {
+            Iterator<TablePage> read = pages.decoded(visits.stream().map(Visit::page).toList(), TablePage.KIND)
+                    .iterator();
+            List<Visit> below = new ArrayList<>();
+            for (Visit visit : visits) {
+                Range range = ranges.get(visit.range);
+                List<Row> rows = read.next().between(range.from, range.to);
+                if (visit.height == 0) {
+                    found.get(visit.range).addAll(rows);
+                } else {
+                    rows.forEach(row -> below.add(new Visit(visit.range, row.page(), visit.height - 1)));
+                }
             }
+            visits = below;
+        }
+        return found;
+    }
+
+    /** The values of a key in those of the tables that have it, in their order. */
+    public static List<byte[]> get(PageReader pages, List<Table> tables, byte[] key) {
+        List<Probe> probes = new ArrayList<>(tables.size());
+        tables.forEach(table -> probes.add(new Probe(table, key)));
+        return get(pages, probes);
+    }
+
+    /** The values that there are, in the order of the probes. For a key that is absent, a filter nearly always spares the leaf. */
+    public static List<byte[]> get(PageReader pages, List<Probe> probes) {
+        List<Descent> descents = new ArrayList<>(probes.size());
+        probes.forEach(probe -> descents.add(new Descent(probe)));
+        List<Descent> waiting = new ArrayList<>(descents);
+        waiting.removeIf(descent -> descent.endsWithoutTheStore(pages));
+        while (!waiting.isEmpty()) {
+            fetchNext(pages, waiting);
+            waiting.removeIf(descent -> descent.endsWithoutTheStore(pages));
+        }
+        List<byte[]> values = new ArrayList<>();
+        for (Descent descent : descents) {
+            if (descent.value != null) {
+                values.add(descent.value);
+            }
+        }
+        return values;
+    }
+
+    private static void fetchNext(PageReader pages, List<Descent> waiting) {
+        List<PageRef> wanted = waiting.stream().flatMap(Descent::wanted).distinct().toList();
+        Iterator<byte[]> read = pages.bytes(wanted).iterator();
+        Map<PageRef, byte[]> fetched = new HashMap<>();
+        wanted.forEach(page -> fetched.put(page, read.next()));
+        waiting.stream().filter(Descent::shelves).flatMap(Descent::wanted).distinct()
+                .forEach(page -> pages.shelf().put().accept(page, Objects.requireNonNull(fetched.get(page))));
+        waiting.forEach(descent -> descent
+                .enter(pages.remember(descent.at, Objects.requireNonNull(fetched.get(descent.at)), TablePage.KIND)));
+    }
+
+    private static final class Descent {
+        private final Table table;
+        private final byte[] key;
+        private PageRef at;
+        /** Of the page that it is at, or -1 once it has ended. */
+        private int height;
+        private List<Row> neighbours = List.of();
+        private byte @Nullable [] value;
+
+        Descent(Probe probe) {
+            table = probe.table;
+            key = probe.key;
+            at = table.root();
+            height = table.height();
+        }
+
+        /** Each new id that is not in order needs the way to a filter, and nearly none a leaf. A head is sought again and again. */
+        boolean shelves() {
+            return height > 0 || table.height() == 0 || !table.leaves().isEmpty();
+        }
+
+        /** Random ids will soon want the pages of filters that lie beside this one. */
+        Stream<PageRef> wanted() {
+            return neighbours.isEmpty() ? Stream.of(at) : neighbours.stream().map(Row::page);
+        }
+
+        boolean endsWithoutTheStore(PageReader pages) {
+            while (height >= 0) {
+                TablePage page = pages.atHand(at, TablePage.KIND);
+                if (page == null) {
+                    return false;
+                }
+                enter(page);
+            }
+            return true;
+        }
+
+        void enter(TablePage page) {
+            List<Row> rows = page.rows();
+            int place = page.ceiling(key);
+            if (place == rows.size() || height == 0) {
+                value = place < rows.size() && Arrays.equals(rows.get(place).key(), key)
+                        ? rows.get(place).value()
+                        : null;
+                height = -1;
+                return;
+            }
+            byte[] below = rows.get(place).value();
+            WireReader in = new WireReader(below);
+            at = PageRef.read(in);
+            int group = place - place % TableWriter.FILTER_PAGES_TOGETHER;
+            neighbours = height == 2 && table.kept().isEmpty() && at.length() <= TableWriter.LOW_BYTES
+                    ? rows.subList(group, Math.min(rows.size(), group + TableWriter.FILTER_PAGES_TOGETHER))
+                    : List.of();
+            height = height == 1 && !Filter.mayHold(below, in.position(), Filter.hash(key)) ? -1 : height - 1;
         }
     }
 }

@@ -1,201 +1,178 @@
 package dev.hawser.archive.shard;
 
+import static dev.hawser.archive.shard.SampleShard.tenant;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.api.Event;
-import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.FaultyStore.Fault;
-import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.Volume;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.KeyCertificate;
-import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
-import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Configuration;
-import dev.hawser.protocol.quorum.ElectionCertificate;
-import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.log.Usage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Volumes and their bases against a plain model, in a store that fails and lies. */
+/** Volumes of both layouts and their bases against a plain model, in a store that fails and lies. */
 class ArchivedLogTest {
-    private static final Hash CLUSTER = new Hash(1, 2, 3, 4);
-    private static final Id128 TENANT = new Id128(77, 78);
-    private static final int SHARD = 3;
+    private final SampleShard shard = new SampleShard();
 
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final MemoryStore memory = new MemoryStore();
-    private final FaultyStore store = new FaultyStore(memory, random, _ -> {});
-    private final ShardObjects objects = new ShardObjects(store, CLUSTER, SHARD);
-    private final Seal seal;
-    private final List<Entry> entries = new ArrayList<>();
-    private final Map<String, Long> versions = new TreeMap<>();
-    private LogPosition end = LogPosition.origin(CLUSTER, SHARD);
-    private @Nullable Base base;
-
-    ArchivedLogTest() {
-        SigningKey key = SigningKey.fromSeed(new byte[32]);
-        seal = new Signer(CLUSTER, KeyCertificate.issue(CLUSTER, key, 1, 1, key.publicKey()), key).seal(CLUSTER);
+    private Volume volume(boolean byTenant, int runs, int streams) {
+        return shard.volume(byTenant, runs, () -> shard.anyEvents(streams));
     }
 
-    @Test
-    void everyEntryVersionAndIdIsFoundAfterManyMerges() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 70})
+    void everyEntryVersionAndIdIsFoundAfterManyMerges(int inLogOrder) {
         for (int volume = 0; volume < 70; volume++) {
-            archive(volume(volume % 9 == 4 ? 0 : 1 + random.nextInt(12), 2000));
+            shard.archive(volume(volume >= inLogOrder, volume % 9 == 4 ? 0 : 1 + shard.random.nextInt(12), 700));
         }
-        Base last = Objects.requireNonNull(base);
+        Base last = shard.base;
         assertTrue(last.index().size() < 20 && last.index().getFirst().height() >= 2, "the tables were not merged");
-        ArchivedLog log = log();
-        PageReader pages = pages();
-        for (Entry entry : entries) {
+        ArchivedLog log = shard.log();
+        PageReader pages = shard.pages();
+        for (Entry entry : shard.entries) {
             assertEquals(new ArchivedLog.Slot(entry.position(), entry.body().owner().high()), log.slot(entry.index()));
             assertEquals(entry.position(), log.view(entry.index()).position());
-            if (entry.body() instanceof EventBatch batch) {
+            for (EventBatch batch : entry.body().sections()) {
                 Id128 stream = batch.unsequenced().streamKey();
-                StreamHead head = Objects.requireNonNull(StreamHead.find(pages, last, stream));
-                assertEquals(versions.get(batch.unsequenced().stream()), head.version());
+                StreamHead head = StreamHead.find(pages, last, stream);
+                assertEquals(shard.versions.get(stream), head.version());
+                assertEquals(head.index(), StreamHead.newest(pages, last, stream).index());
                 assertEquals(entry.index(), log.findVersion(stream, head, batch.firstVersion()));
                 assertEquals(0, log.findVersion(stream, head, head.version() + 1));
                 assertTrue(batch.unsequenced().eventIds().stream().allMatch(head::mayHave));
+                Id128 unknown = Id128.random(shard.random);
                 assertEquals(entry.index(),
-                        log.findEvent(stream, head, batch.unsequenced().eventKeys().getLast(), end.index()));
-                assertEquals(0, log.findEvent(stream, head, Id128.random(random), end.index()));
+                        log.findEvent(stream, head, List.of(unknown, batch.unsequenced().eventKeys().getLast()),
+                                last.end().index()));
+                assertEquals(0, log.findEvent(stream, head, List.of(unknown), last.end().index()));
             }
         }
-        assertNull(StreamHead.find(pages, last, Id128.random(random)));
-        assertEquals(versions.keySet().stream().filter(name -> name.compareTo("s5") >= 0).limit(300).toList(),
-                StreamHead.names(pages, last, TENANT, "s5".getBytes(StandardCharsets.UTF_8), 300));
+        for (long next = 1; next <= last.end().index(); next = log.run(next).end().index() + 1) {
+            SealedBatch run = log.run(next);
+            assertTrue(run.isChain() && run.firstIndex() == next);
+            assertEquals(log.slot(run.end().index()).position(), run.end());
+        }
+        assertNull(StreamHead.find(pages, last, Id128.random(shard.random)));
+        List<UnsequencedAppend> own = shard.entries.stream().filter(entry -> entry.body().owner().equals(tenant(1)))
+                .flatMap(entry -> entry.body().sections().stream()).map(EventBatch::unsequenced).toList();
+        assertEquals(
+                own.stream().map(UnsequencedAppend::stream).distinct().sorted()
+                        .filter(name -> name.compareTo("s5") >= 0).limit(100).toList(),
+                StreamHead.names(pages, last, tenant(1), "s5".getBytes(StandardCharsets.UTF_8), 100));
         assertEquals(List.of(), StreamHead.names(pages, last, new Id128(77, 77), new byte[0], 5));
+        assertEquals(own.stream().flatMap(append -> append.events().stream()).map(event -> new Usage(1, event.size()))
+                .reduce(Usage.NONE, Usage::plus), log.usage(pages, tenant(1)));
+
         List<Base> checked = new ArrayList<>();
-        ArchiveAudit.verify(objects, last.digest(), (_, _) -> true, checked::add);
+        ArchiveAudit.verify(shard.objects, last.digest(), (_, _) -> true, checked::add);
         assertEquals(70, checked.size());
     }
 
-    @Test
-    void aStoreThatLiesNeverChangesAnAnswer() {
-        for (int volume = 0; volume < 10; volume++) {
-            archive(volume(3, 20));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expectedVersionsAreFoundAcrossBothLayouts(boolean backward) {
+        for (int volume = 0; volume < 20; volume++) {
+            shard.archive(volume(volume >= 8, 4, 10));
         }
-        store.set(Fault.BAD_READ, 0.2).set(Fault.MISSING, 0.05);
+        Id128 stream = UnsequencedAppend.streamKey(tenant(0), "s4");
+        StreamHead head = StreamHead.find(shard.pages(), shard.base, stream);
+        ArchivedLog log = shard.log();
+        log.expectVersions(stream, head, backward ? head.version() - 20 : 20, backward ? 20 : head.version() - 20);
+        for (long step = 1; step <= head.version(); step++) {
+            long version = backward ? head.version() + 1 - step : step;
+            assertTrue(log.view(log.findVersion(stream, head, version)).sectionOf("s4", version) >= 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatLiesNeverChangesAnAnswer(boolean byTenant) {
+        for (int volume = 0; volume < 10; volume++) {
+            shard.archive(volume(byTenant, 3, 7));
+        }
+        shard.store.set(Fault.BAD_READ, 0.2).set(Fault.MISSING, 0.05);
         int failed = 0;
-        for (Entry entry : entries) {
+        for (Entry entry : shard.entries) {
             try {
-                assertEquals(entry.position(), log().entry(entry.index()).position());
-                if (entry.body() instanceof EventBatch batch) {
+                ArchivedLog log = shard.log();
+                log.view(Math.max(1, entry.index() - 1));
+                assertEquals(entry.position(), log.entry(entry.index()).position());
+                for (EventBatch batch : entry.body().sections()) {
                     Id128 stream = batch.unsequenced().streamKey();
-                    StreamHead head = StreamHead.find(pages(), Objects.requireNonNull(base), stream);
-                    assertEquals(entry.index(), log().findEvent(stream, Objects.requireNonNull(head),
-                            batch.unsequenced().eventKeys().getFirst(), end.index()));
+                    assertEquals(entry.index(),
+                            log.findEvent(stream, StreamHead.find(shard.pages(), shard.base, stream),
+                                    batch.unsequenced().eventKeys(), shard.entries.size()));
                 }
             } catch (StoreException refused) {
                 failed++;
             }
         }
-        assertTrue(failed > 0 && failed < entries.size());
+        assertTrue(failed > 0 && failed < shard.entries.size());
     }
 
-    @Test
-    void aChangeToAnyObjectIsFound() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeToAnyObjectIsFound(boolean byTenant) {
         for (int volume = 0; volume < 4; volume++) {
-            archive(volume(2, 20));
+            shard.archive(volume(byTenant, 2, 20));
         }
-        Hash newest = Objects.requireNonNull(base).digest();
-        for (byte[] object : memory.objects().values()) {
+        Hash newest = shard.base.digest();
+        readBack(newest);
+        for (byte[] object : shard.memory.objects().values()) {
             for (int trial = 0; trial < 10; trial++) {
-                int at = random.nextInt(object.length);
+                int at = shard.random.nextInt(object.length);
                 object[at] ^= 1;
-                assertThrows(StoreException.class, () -> ArchiveAudit.verify(objects, newest, (_, _) -> true, _ -> {}));
+                assertThrows(StoreException.class,
+                        () -> ArchiveAudit.verify(shard.objects, newest, (_, _) -> true, _ -> {}));
+                assertThrows(StoreException.class, () -> readBack(newest));
                 object[at] ^= 1;
             }
         }
     }
 
-    @Test
-    void anUploadThatWasLostGivesNoBase() {
-        Volume volume = volume(2, 20);
-        store.set(Fault.LOST_WRITE, 1);
-        assertEquals(StoreException.Kind.MISSING, assertThrows(StoreException.class, () -> archive(volume)).kind());
-    }
-
-    @Test
-    void aVolumeMustFollowItsBase() {
-        archive(volume(2, 20));
-        volume(1, 20);
-        Volume afterAGap = volume(1, 20);
-        assertEquals(StoreException.Kind.WRONG, assertThrows(StoreException.class, () -> archive(afterAGap)).kind());
-    }
-
-    /** A control entry, and then runs and lone entries. */
-    private Volume volume(int runs, int streams) {
-        Volume volume = new Volume();
-        volume.add(batch(List.of(new ControlEntry(Configuration.founding(List.of(1)), 0,
-                new ElectionCertificate(
-                        new Ballot(SHARD, 1, false, 1, 1, LogPosition.origin(CLUSTER, SHARD), new Electorate(0, 0)),
-                        List.of())))));
-        for (int run = 0; run < runs; run++) {
-            volume.add(Run.of(CLUSTER, batch(Stream.generate(() -> events(streams)).limit(Run.MAX_ENTRIES).toList())));
-            volume.add(batch(List.of(events(streams))));
+    private void readBack(Hash newest) {
+        ReadBack all = new ReadBack(shard.objects, newest, 0);
+        for (boolean done = false; !done;) {
+            done = all.step();
         }
-        return volume;
     }
 
-    private Body events(int streams) {
-        String stream = "s" + random.nextInt(streams);
-        List<Event> events = Stream.generate(() -> Event.binary("id" + random.nextLong(), "", new byte[9]))
-                .limit(1 + random.nextInt(3)).toList();
-        long version = versions.merge(stream, (long) events.size(), Long::sum);
-        return new EventBatch(version - events.size() + 1, 1,
-                new UnsequencedAppend(TENANT, "tenant", stream, Id128.random(random), events));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUploadThatWasLostGivesNoBase(boolean byTenant) {
+        Volume volume = volume(byTenant, 2, 20);
+        shard.store.set(Fault.LOST_WRITE, 1);
+        assertEquals(StoreException.Kind.MISSING,
+                assertThrows(StoreException.class, () -> shard.archive(volume)).kind());
     }
 
-    private SealedBatch batch(List<Body> bodies) {
-        for (Body body : bodies) {
-            entries.add(new Entry(CLUSTER, SHARD, 1, end.index() + 1, end.hash(), body));
-            end = entries.getLast().position();
-        }
-        return new SealedBatch(List.copyOf(entries.subList(entries.size() - bodies.size(), entries.size())), seal);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVolumeMustFollowItsBase(boolean byTenant) {
+        shard.archive(volume(byTenant, 2, 20));
+        volume(byTenant, 1, 20);
+        Volume afterAGap = volume(byTenant, 1, 20);
+        assertEquals(StoreException.Kind.WRONG,
+                assertThrows(StoreException.class, () -> shard.archive(afterAGap)).kind());
     }
 
-    private void archive(Volume volume) {
-        long attempt = random.nextLong();
-        BaseBuilder builder = BaseBuilder.writing(objects, base, attempt, volume.upload(objects, attempt, () -> {}),
-                (_, _) -> true, volume);
-        do {
-            base = builder.step();
-        } while (base == null);
-    }
-
-    private PageReader pages() {
-        return new PageReader(SHARD, objects, new PageCache(8 << 20));
-    }
-
-    private ArchivedLog log() {
-        return new ArchivedLog(CLUSTER, Objects.requireNonNull(base), pages(), pages());
+    @Test
+    void noVolumeInLogOrderFollowsOneByTenant() {
+        shard.archive(volume(true, 1, 20));
+        assertThrows(StoreException.class, () -> shard.archive(volume(false, 1, 20)));
     }
 }

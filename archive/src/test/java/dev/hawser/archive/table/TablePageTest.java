@@ -28,7 +28,7 @@ class TablePageTest {
             return page;
         }, new PageCache(cacheBytes));
         for (int i = 0; i < 2; i++) {
-            reader.decoded(PageRef.of(new ObjectId(1, 1), page, 0, page.length), TablePage.class, TablePage::decode);
+            reader.decoded(PageRef.of(new ObjectId(1, 1), page, 0, page.length), TablePage.KIND);
         }
         return fetches.get();
     }

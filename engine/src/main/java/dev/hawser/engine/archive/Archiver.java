@@ -3,9 +3,10 @@ package dev.hawser.engine.archive;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
@@ -70,12 +71,12 @@ public final class Archiver {
     private final Proofs proofs;
     private final Publisher publisher;
     private final Lanes lanes;
-    private final Volume volume = new Volume();
-    private final Rewriter rewriter;
+    private final VolumeBuffer buffer = new VolumeBuffer();
+    private final LostObjects lostObjects;
     private final DirectoryArchiver directory;
     private final Scrubber scrubber;
     private final Cosigner cosigner;
-    private final Trimming trimming;
+    private final TrimSchedule trimming;
     private final OutdatedLogs outdated;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
     private final Queue<Integer> turns = new ArrayDeque<>();
@@ -88,10 +89,10 @@ public final class Archiver {
         this.proofs = proofs;
         this.publisher = publisher;
         lanes = new Lanes(shards);
-        rewriter = new Rewriter(shards, proofs, publisher, lanes.rewrites);
+        lostObjects = new LostObjects(shards, proofs, publisher, lanes.rebuilds);
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
-        scrubber = new Scrubber(shards, publisher, rewriter, lanes.scrubs);
-        trimming = new Trimming(shards, proofs, publisher, rewriter, scrubber, lanes);
+        scrubber = new Scrubber(shards, publisher, lostObjects, lanes.scrubs);
+        trimming = new TrimSchedule(shards, proofs, publisher, lostObjects, scrubber, lanes);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
         outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
     }
@@ -118,9 +119,10 @@ public final class Archiver {
             case Message.BaseOffer offer -> trimming.onOffer(shard, from, offer);
             case Message.LinkedBaseOffer offer -> trimming.onOffer(shard, from, offer);
             case Message.BaseRequest request -> trimming.offers.onRequest(shard, from, request);
-            case Message.BasePart part -> trimming.trimmer.peers.onPart(shard, from, part.bytes());
-            case Message.KeptRequest request -> trimming.keepers.onRequest(shard, from, request.readThrough());
-            case Message.Kept answer -> trimming.keepers.onAnswer(from, answer);
+            case Message.BasePart part -> trimming.installer.peers.onPart(shard, from, part.bytes());
+            case Message.KeptRequest request -> trimming.earlierSkips.onRequest(shard, from, request.readThrough());
+            case Message.Kept answer -> trimming.earlierSkips.onAnswer(shard, from, answer);
+            case Message.ReadBack news -> trimming.readBack.onNews(shard, from, news);
         }
         return null;
     }
@@ -167,6 +169,7 @@ public final class Archiver {
             directory.startOver();
             scrubber.archiveMoved();
             outdated.archiveMoved();
+            trimming.readBack.archiveMoved();
         }
         shards.histories.health.eachSecond();
         lanes.eachSecond();
@@ -252,7 +255,7 @@ public final class Archiver {
         backlog.dueThrough = backlog.dueThrough > through(newest) ? backlog.dueThrough : shard.committed();
         long control = shard.replica.log().committedControlIndex();
         if (control >= backlog.dueThrough) {
-            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), volume, proofs, objects, newest, control,
+            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), buffer, proofs, objects, newest, control,
                     volumeBytes(), backlog.nameIsSpoilt));
         } else {
             shard.replica.mark(backlog.dueThrough);
@@ -292,7 +295,7 @@ public final class Archiver {
     }
 
     private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
-        lanes.cuts.<T>run(shard.id, urgency(shard, backlog), rewriter.<T>watching(shard.id, job, () -> 0),
+        lanes.cuts.<T>run(shard.id, urgency(shard, backlog), lostObjects.<T>watching(shard.id, job, () -> 0),
                 () -> isCurrent(shard, backlog), result -> {
                     if (result == null) {
                         backlog.retryAt = loop.now() + RETRY_NANOS;
@@ -335,10 +338,10 @@ public final class Archiver {
             return;
         }
         backlog.isLooking = true;
-        Looker looker = new Looker(loop.store, shard.id, last,
+        LagMeter meter = new LagMeter(loop.store, shard.id, last,
                 () -> newest != null && known < 0 ? surelyPublished(new Certified(newest, committed)) : known,
                 committed, 2 * volumeBytes());
-        lanes.looks.run(shard.id, urgency(shard, backlog), looker, () -> isCurrent(shard, backlog), look -> {
+        lanes.lags.run(shard.id, urgency(shard, backlog), meter, () -> isCurrent(shard, backlog), look -> {
             backlog.isLooking = false;
             if (look != null) {
                 backlog.look = look;

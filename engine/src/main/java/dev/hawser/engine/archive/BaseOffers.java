@@ -7,6 +7,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.SealedBatch;
@@ -31,19 +32,19 @@ final class BaseOffers {
     private final ShardSet set;
     private final Loop loop;
     private final Proofs proofs;
-    private final WholeLooks looks;
-    private final Keepers keepers;
+    private final ReadBackIndex readBack;
+    private final EarlierSkips earlierSkips;
     private final Scrubber scrubber;
     private final ArchiveCopies copy;
     private final Map<Asker, Long> askedAt = new HashMap<>();
     private final Set<Asker> serving = new HashSet<>();
 
-    BaseOffers(ShardSet set, Proofs proofs, WholeLooks looks, Keepers keepers, Scrubber scrubber) {
+    BaseOffers(ShardSet set, Proofs proofs, ReadBackIndex readBack, EarlierSkips earlierSkips, Scrubber scrubber) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
-        this.looks = looks;
-        this.keepers = keepers;
+        this.readBack = readBack;
+        this.earlierSkips = earlierSkips;
         this.scrubber = scrubber;
         copy = new ArchiveCopies(set);
     }
@@ -53,16 +54,15 @@ final class BaseOffers {
         int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
-        if (shard == null || stored == null || !mayStart(shard, backlog)) {
+        if (shard == null || stored == null || !mayStart(shard, backlog, stored.certificate().through())) {
             return;
         }
         ArchiveCertificate newest = shard.replica.log().archived();
         boolean committedIsNewest = newest != null && newest.through() >= stored.certificate().through();
         boolean ownBase = askedAt.containsKey(new Asker(id, backlog.node()));
-        ArchiveCertificate certificate = newest != null && committedIsNewest && !ownBase
-                ? newest
-                : stored.certificate();
-        scrubber.onOffer(id, certificate.statement().base());
+        ArchiveCertificate read = readBack.certificate(shard);
+        ArchiveCertificate certificate = read != null && committedIsNewest && !ownBase ? read : stored.certificate();
+        scrubber.onOffer(certificate.statement());
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
             set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));
         } else if (committedIsNewest) {
@@ -71,27 +71,34 @@ final class BaseOffers {
                 copy.start(backlog);
             }
             long index = shard.replica.log().committedControlIndex();
-            loop.<@Nullable SealedBatch>offload(() -> read(new Certified(certificate, index), ownBase),
+            boolean isOlder = certificate.through() < TrimSchedule.certified(shard);
+            loop.<@Nullable SealedBatch>offload(() -> read(new Certified(certificate, index), isOlder),
                     control -> link(shard, backlog, control));
         } else {
             copy.start(backlog);
         }
     }
 
-    /** A learner is asked about before its move ends. What a needed member lacks was committed by a majority without it. */
-    private boolean mayStart(HostedShard shard, Backlog backlog) {
-        return backlog.isLearner()
-                || (backlog.wouldRestoreMajority() && keepers.keepsNothingUnread(shard, backlog.node()))
-                || keepers.mayDoWithout(shard, backlog.node());
+    /** Only a base that an earlier release took can be past the index. A learner is asked about before its move ends. */
+    private boolean mayStart(HostedShard shard, Backlog backlog, long ownBaseEnd) {
+        readBack.want(shard, ownBaseEnd);
+        return (backlog.isLearner() || earlierSkips.allowOffer(shard, backlog.node()))
+                && readBack.through(shard) >= ownBaseEnd;
     }
 
-    /** The same if the certificate is proof enough. After a rotation or a move, the next one soon is. */
+    /** A full member needs all the room that it can get. After a rotation or a move, the next certificate is soon proof enough. */
     void offerNewest(HostedShard shard, int node) {
-        ArchiveCertificate newest = shard.replica.log().archived();
-        if (node != loop.self() && newest != null
-                && areInForce(shard.id, newest.statement().generation(), newest.seals()) && looks.hasPassed(shard)
-                && keepers.mayDoWithout(shard, node)) {
-            set.host.send(node, new Message.BaseOffer(shard.id, newest));
+        if (node == loop.self()) {
+            return;
+        }
+        readBack.want(shard, TrimSchedule.certified(shard));
+        long through = readBack.through(shard);
+        ArchiveCertificate read = through == TrimSchedule.certified(shard)
+                ? shard.replica.log().archived()
+                : readBack.certificate(shard);
+        if (read != null && areInForce(shard.id, read.statement().generation(), read.seals())
+                && earlierSkips.allowOffer(shard, node)) {
+            set.host.send(node, new Message.BaseOffer(shard.id, read));
         }
     }
 
@@ -100,9 +107,9 @@ final class BaseOffers {
     }
 
     /** A control entry that holds the certificate. */
-    private @Nullable SealedBatch read(Certified offered, boolean ownBase) {
+    private @Nullable SealedBatch read(Certified offered, boolean isOlder) {
         try {
-            Certified holding = ownBase ? offered.firstThrough(loop.store, offered.certificate().through()) : offered;
+            Certified holding = isOlder ? offered.firstThrough(loop.store, offered.certificate().through()) : offered;
             return holding == null ? null : loop.store.run(offered.certificate().statement().shard(), holding.at());
         } catch (DamagedException damage) {
             set.repairs.found(damage);
@@ -136,13 +143,18 @@ final class BaseOffers {
                 && set.host.hasRoom(from) && serving.add(asker)) {
             loop.<byte @Nullable []>offload(Urgency.REDUNDANCY, () -> part == 0
                     ? stored.base().toBytes()
-                    : HeadsCopy.read(loop.store.trims(), shard.id, heads.get(part - 1)), bytes -> {
+                    : readHeads(stored.base(), heads.get(part - 1)), bytes -> {
                         serving.remove(asker);
                         if (bytes != null) {
                             set.host.send(from, new Message.BasePart(shard.id, bytes));
                         }
                     });
         }
+    }
+
+    private byte @Nullable [] readHeads(Base base, PageRef object) {
+        byte[] bytes = loop.store.trims().kept(base.shard(), object);
+        return bytes == null && !base.kept(0).contains(object) ? new byte[0] : bytes;
     }
 
     void eachSecond() {

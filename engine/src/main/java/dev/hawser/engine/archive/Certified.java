@@ -4,6 +4,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,24 @@ record Certified(ArchiveCertificate certificate, long at) {
             }
         }
         return null;
+    }
+
+    /**
+     * The same from past an index, or else this one. It passes over damage: once every peer has trimmed a damaged entry, only a trim
+     * gets rid of it.
+     */
+    Certified firstSoundThrough(Store store, long entry, long searched) {
+        for (long index = Math.max(entry, searched) + 1; index <= at && entry < certificate.through(); index++) {
+            try {
+                ArchiveCertificate found = in(store, index);
+                if (found != null && found.through() >= entry) {
+                    return new Certified(found, index);
+                }
+            } catch (DamagedException _) {
+                // The scrub of the log reports it.
+            }
+        }
+        return this;
     }
 
     private @Nullable ArchiveCertificate in(Store store, long index) {

@@ -3,9 +3,9 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.shard.BaseBuilder;
-import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -33,13 +33,13 @@ final class Cosigner {
     private final ShardSet shards;
     private final Proofs proofs;
     private final Lane lane;
-    private final Trimming trimming;
-    private final Volume volume = new Volume();
+    private final TrimSchedule trimming;
+    private final VolumeBuffer buffer = new VolumeBuffer();
     /** By shard, so that a leader can queue no more than one for each. */
     private final LinkedHashMap<Integer, ArchiveStatement> asked = new LinkedHashMap<>();
     private final Map<Integer, ArchiveStatement> checked = new HashMap<>();
 
-    Cosigner(ShardSet shards, Proofs proofs, Lane lane, Trimming trimming) {
+    Cosigner(ShardSet shards, Proofs proofs, Lane lane, TrimSchedule trimming) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
@@ -91,7 +91,7 @@ final class Cosigner {
     private boolean isBehind(ArchiveStatement statement) {
         HostedShard shard = Objects.requireNonNull(shards.get(statement.shard()));
         long end = statement.end().index();
-        return trimming.isOverdue(shard.id) || shard.committed() - end >= end - Trimming.certified(shard);
+        return trimming.isOverdue(shard.id) || shard.committed() - end >= end - TrimSchedule.certified(shard);
     }
 
     private void seal(ArchiveStatement statement) {
@@ -124,7 +124,7 @@ final class Cosigner {
                     throw StoreException.wrong(objects.baseName(statement.base()), "it is not what its leader says");
                 }
                 builder = BaseBuilder.checking(objects, ArchiveAudit.before(objects, claimed), claimed,
-                        proofs::verifies, volume);
+                        proofs::verifies, buffer);
             }
             Base made = builder.step();
             if (made != null) {

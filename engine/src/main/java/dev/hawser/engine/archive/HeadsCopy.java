@@ -38,7 +38,8 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
             if (base == null) {
                 return null;
             }
-            base.kept().stream().filter(object -> !alreadyKept.contains(object)).forEach(left::add);
+            base.kept(histories.headsBudget.mostLeafBytes()).stream().filter(object -> !alreadyKept.contains(object))
+                    .forEach(left::add);
         } else {
             copy(base.shard(), left.remove());
         }
@@ -51,7 +52,7 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
 
     private void copy(int shard, PageRef object) {
         try {
-            isWhole &= isKept(trims, shard, object)
+            isWhole &= trims.kept(shard, object) != null
                     || keep(histories, trims, shard, object, histories.objects(shard).page(object));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -67,20 +68,6 @@ final class HeadsCopy implements Supplier<@Nullable Base> {
                 trims.keep(shard, object.object(), bytes);
             }
             return fits;
-        }
-    }
-
-    static boolean isKept(Trims trims, int shard, PageRef object) {
-        return read(trims, shard, object) != null;
-    }
-
-    /** This disk's copy, if it is sound. */
-    static byte @Nullable [] read(Trims trims, int shard, PageRef object) {
-        try {
-            byte[] bytes = trims.kept(shard, object.object(), 0, object.length());
-            return object.matches(bytes) ? bytes : null;
-        } catch (IOException missing) {
-            return null;
         }
     }
 }

@@ -10,13 +10,13 @@ final class Lanes {
     /** Publishing the directory, and reading it back for a flush. */
     final Lane directory;
     /** Reads only this node's log, so that the lag is known while the store hangs. */
-    final Lane looks;
+    final Lane lags;
     final Lane cuts;
     final Lane checks;
     final Lane trims;
     /** These may read days of log, which no trim must wait for. */
-    final Lane wholeLooks;
-    final Lane rewrites;
+    final Lane readBacks;
+    final Lane rebuilds;
     final Lane scrubs;
     final Lane reserve;
     /** Elections after a restart wait for these: first those of the shards that this node is to lead. */
@@ -27,12 +27,12 @@ final class Lanes {
     Lanes(ShardSet set) {
         offers = new Lane(set, 4);
         directory = new Lane(set, 2);
-        looks = new Lane(set, 1);
+        lags = new Lane(set, 1);
         cuts = new Lane(set, 1);
         checks = new Lane(set, 1);
         trims = new Lane(set, Math.clamp((int) set.loop.settings.cores() / 2, 2, 4));
-        wholeLooks = new Lane(set, 4);
-        rewrites = new Lane(set, 1);
+        readBacks = new Lane(set, 4);
+        rebuilds = new Lane(set, 1);
         scrubs = new Lane(set, 1);
         reserve = new Lane(set, 1);
         firstSearches = new Lane(set, 32);
@@ -41,7 +41,7 @@ final class Lanes {
     }
 
     void eachSecond() {
-        Stream.of(offers, directory, looks, cuts, checks, trims, wholeLooks, rewrites, scrubs, reserve, firstSearches,
+        Stream.of(offers, directory, lags, cuts, checks, trims, readBacks, rebuilds, scrubs, reserve, firstSearches,
                 searches, leadersSearches)
                 .forEach(Lane::tick);
     }

@@ -99,16 +99,24 @@ final class PeerBases {
             fetch.base = WireReader.whole(bytes, in -> Base.read(loop.cluster(), in));
         }
         Base base = fetch.base;
-        if (base == null || (part > 0 && !keep(base.shard(), base.kept().get(part - 1), bytes))) {
+        if (base == null || (part > 0 && !keep(base, base.kept().get(part - 1), bytes))) {
             return -1;
         }
         List<PageRef> objects = base.kept();
+        List<PageRef> wanted = base.kept(set.histories.headsBudget.mostLeafBytes());
         return IntStream.range(part, objects.size())
-                .filter(at -> !HeadsCopy.isKept(loop.store.trims(), base.shard(), objects.get(at))).findFirst()
+                .filter(at -> wanted.contains(objects.get(at))
+                        && loop.store.trims().kept(base.shard(), objects.get(at)) == null)
+                .findFirst()
                 .orElse(-1) + 1;
     }
 
-    private boolean keep(int shard, PageRef object, byte[] bytes) {
+    /** A leader sends no bytes for leaves that it has given up. */
+    private boolean keep(Base base, PageRef object, byte[] bytes) {
+        int shard = base.shard();
+        if (bytes.length == 0) {
+            return !base.kept(0).contains(object);
+        }
         try {
             return object.matches(bytes) && HeadsCopy.keep(set.histories, loop.store.trims(), shard, object, bytes);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.engine.history.HeadsBudget;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.storage.Store;
@@ -21,11 +22,11 @@ record Retention(long bytes, long sinceMillis) {
     /** Each trim writes a base, so it takes this part of what is kept at once. */
     private static final int STEPS = 16;
 
-    static Retention of(Loop loop) throws IOException {
+    static Retention of(Loop loop, HeadsBudget heads) throws IOException {
         long room = mostKept(loop.store.trims().roomBytes(), loop.store.trims().logBytes());
         long chosen = loop.settings.localRetentionBytes();
         return chosen > 0
-                ? new Retention(Math.min(chosen, room), 0)
+                ? new Retention(Math.min(heads.leftOf(chosen), room), 0)
                 : new Retention(room, loop.platform.wallMillis() - KEPT_MILLIS);
     }
 
@@ -35,12 +36,13 @@ record Retention(long bytes, long sinceMillis) {
     }
 
     /**
-     * @param trimTo the end of a stored run that is certified and need not be kept, or 0
+     * @param wanted the end of a stored run that is certified and need not be kept, or 0
+     * @param trimTo the same, of one that has also been read back
      * @param overdue whether entries that are not certified are as old, and so hold on to their segments
      */
-    record Verdict(long trimTo, boolean overdue) {}
+    record Verdict(long wanted, long trimTo, boolean overdue) {}
 
-    Verdict judge(Store store, int shard, long certified) {
+    Verdict judge(Store store, int shard, long certified, long readBack) {
         Trims trims = store.trims();
         long trimmed = trims.trimmed(shard);
         long old = trims.lastOlderThan(shard, bytes) > trimmed
@@ -49,7 +51,8 @@ record Retention(long bytes, long sinceMillis) {
         if (sinceMillis > 0 && certified > old) {
             old = lastBefore(store, shard, old, certified, sinceMillis);
         }
-        return new Verdict(runEndBy(store, shard, Math.min(old, certified)),
+        long wanted = runEndBy(store, shard, Math.min(old, certified));
+        return new Verdict(wanted, wanted <= readBack ? wanted : runEndBy(store, shard, readBack),
                 firstEvent(store, shard, certified + 1, old) != 0);
     }
 
@@ -87,7 +90,7 @@ record Retention(long bytes, long sinceMillis) {
     }
 
     /** A record is kept or given up whole. Returns 0 if no stored run ends by that index. */
-    static long runEndBy(Store store, int shard, long index) {
+    private static long runEndBy(Store store, int shard, long index) {
         Store.Span span = store.span(shard, index);
         long end = span == null ? 0 : span.last() == index ? index : span.first() - 1;
         return end > store.trims().trimmed(shard) ? end : 0;

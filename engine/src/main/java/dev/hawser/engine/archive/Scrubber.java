@@ -8,7 +8,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,21 +29,21 @@ final class Scrubber {
     private final ShardSet shards;
     private final Loop loop;
     private final Publisher publisher;
-    private final Rewriter rewriter;
+    private final LostObjects lostObjects;
     private final Lane lane;
     /** By shard, a sample that has failed. It is read again until it reads, beside the new ones. */
     private final Map<Integer, Scrub> failing = new TreeMap<>();
     /** By shard, the base that has been offered since the last look. */
-    private final Map<Integer, Hash> offered = new TreeMap<>();
+    private final Map<Integer, ArchiveStatement> offered = new TreeMap<>();
     private Publisher.@Nullable Rereading directory;
     private long dueAt;
     private long retryAt;
 
-    Scrubber(ShardSet shards, Publisher publisher, Rewriter rewriter, Lane lane) {
+    Scrubber(ShardSet shards, Publisher publisher, LostObjects lostObjects, Lane lane) {
         this.shards = shards;
         loop = shards.loop;
         this.publisher = publisher;
-        this.rewriter = rewriter;
+        this.lostObjects = lostObjects;
         this.lane = lane;
         dueAt = loop.now() + EVERY_NANOS;
         retryAt = loop.now();
@@ -53,8 +53,8 @@ final class Scrubber {
         directory = null;
     }
 
-    void onOffer(int shard, Hash base) {
-        offered.put(shard, base);
+    void onOffer(ArchiveStatement statement) {
+        offered.put(statement.shard(), statement);
     }
 
     void eachSecond(List<HostedShard> leading) {
@@ -82,12 +82,12 @@ final class Scrubber {
         }
     }
 
-    private void readOffered(int shard, Hash base) {
-        lane.run(shard, Urgency.REDUNDANCY, rewriter.<Boolean>watching(shard, () -> {
+    private void readOffered(int shard, ArchiveStatement statement) {
+        lane.run(shard, Urgency.REDUNDANCY, lostObjects.<Boolean>watching(shard, () -> {
             ShardObjects objects = shards.histories.objects(shard);
-            Scrub.requireHeads(objects, objects.base(base));
+            Scrub.requireHeads(objects, objects.base(statement.base()));
             return true;
-        }, () -> 0), _ -> {});
+        }, statement.end()::index), _ -> {});
     }
 
     private void readDirectory(Publisher.Rereading pass) {
@@ -110,7 +110,7 @@ final class Scrubber {
 
     private void readSample(Scrub scrub) {
         int shard = scrub.certificate().statement().shard();
-        lane.run(shard, Urgency.UPKEEP, rewriter.<Boolean>watching(shard, () -> {
+        lane.run(shard, Urgency.UPKEEP, lostObjects.<Boolean>watching(shard, () -> {
             scrub.read(shards.histories.objects(shard));
             publisher.publish(scrub.certificate());
             return true;

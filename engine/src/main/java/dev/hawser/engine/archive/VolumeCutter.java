@@ -2,7 +2,10 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
-import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
@@ -25,20 +28,23 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final long committed;
     private final long mostBytes;
     private final Runnable pause;
-    private final Volume filling;
+    private final VolumeBuffer buffer;
+    private final boolean mayGoByTenant;
     private final boolean nameIsSpoilt;
     private long next;
     private @Nullable Base previous;
+    private @Nullable Volume volume;
+    private @Nullable Long attempt;
     private @Nullable BaseBuilder builder;
 
     /** @param nameIsSpoilt whether an earlier try may have left a bad upload under the volume's usual name */
-    VolumeCutter(Loop loop, Runnable pause, Volume filling, Proofs proofs, ShardObjects objects,
+    VolumeCutter(Loop loop, Runnable pause, VolumeBuffer buffer, Proofs proofs, ShardObjects objects,
             @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt) {
         this.loop = loop;
         this.pause = pause;
-        this.filling = filling;
+        this.buffer = buffer;
         this.nameIsSpoilt = nameIsSpoilt;
-        filling.clear();
+        mayGoByTenant = loop.directory.level() >= Build.FOURTH_LEVEL;
         this.proofs = proofs;
         this.objects = objects;
         this.newest = newest;
@@ -52,36 +58,43 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         if (builder != null) {
             return builder.step();
         }
-        if (newest != null && previous == null) {
+        if (volume == null) {
             // First, so that no log is read for a store that is down.
-            previous = objects.base(newest.statement().base());
-        } else if (next <= committed && filling.weight() < mostBytes) {
-            fill();
+            previous = newest == null ? null : objects.base(newest.statement().base());
+            volume = Volume.empty(mayGoByTenant || (previous != null && previous.isByTenant()), buffer);
+        } else if (next <= committed && volume.weight() < mostBytes) {
+            fill(volume);
         } else {
-            long attempt = nameIsSpoilt
-                    ? loop.platform.random().nextLong()
-                    : filling.usualAttempt(previous == null ? Hash.ZERO : previous.digest());
-            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt, pause),
-                    proofs::verifies, filling);
+            uploadSome(volume);
         }
         return null;
     }
 
-    private void fill() {
+    private void uploadSome(Volume full) {
+        if (attempt == null) {
+            attempt = nameIsSpoilt
+                    ? loop.platform.random().nextLong()
+                    : full.usualAttempt(previous == null ? Hash.ZERO : previous.digest());
+        }
+        StoredVolume stored = full.uploadSome(objects, attempt, pause);
+        builder = stored == null ? null : BaseBuilder.writing(objects, previous, stored, proofs::verifies, buffer);
+    }
+
+    private void fill(Volume filling) {
         long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
         Stretches log = new Stretches(loop.store, loop.cluster(), objects.shard(), committed, null);
         while (next <= committed && filling.weight() < until) {
-            long term = add(log);
+            long term = add(log, filling);
             // A member may have a run that goes on past the term's end. It could neither cut that at a base, nor start from it.
             Store.Slot after = next <= committed ? loop.store.slot(objects.shard(), next) : null;
             if (after != null && after.position().term() > term) {
-                add(log);
+                add(log, filling);
             }
         }
     }
 
     /** Returns the term of the stretch that it has added. */
-    private long add(Stretches log) {
+    private long add(Stretches log, Volume filling) {
         Stretch stretch = log.from(next);
         if (stretch == null) {
             throw new DamagedException(objects.shard(), 0); // The replica has been dropped.

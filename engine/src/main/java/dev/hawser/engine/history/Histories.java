@@ -9,7 +9,6 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.pools.Payer;
-import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.DamagedException;
@@ -49,6 +48,7 @@ public final class Histories {
     final PageCache indexPages;
     public final PageCache volumePages;
     final Shelf filters;
+    public final HeadsBudget headsBudget;
     /** The shards whose copy of their streams' heads has failed its check. */
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
     /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
@@ -62,6 +62,7 @@ public final class Histories {
         indexPages = new PageCache(loop.settings.tailBytes() / 4);
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
         filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
+        headsBudget = new HeadsBudget(loop);
         local = new History(this, null);
         inMemory = new History(this, null, false);
         deadlines = new Waits(loop);
@@ -81,9 +82,9 @@ public final class Histories {
      * For readers, who check what they get. After a move, what the new place has yet to be given is read from the old. Nothing
      * that decides a trim may come this way, since the old place is to be deleted.
      */
-    byte[] readPart(int shard, ObjectId object, int offset, int length) {
+    <T> T readFromEither(int shard, Function<ShardObjects, T> read) {
         try {
-            return objects(shard).read(object, offset, length);
+            return read.apply(objects(shard));
         } catch (StoreException failure) {
             ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? loop.platform.formerArchive() : null;
             if (former == null || loop.platform.nanos() - formerRestsUntil < 0) {
@@ -91,7 +92,7 @@ public final class Histories {
             }
             health.failed(failure);
             try {
-                return new ShardObjects(former, loop.cluster(), shard).read(object, offset, length);
+                return read.apply(new ShardObjects(former, loop.cluster(), shard));
             } catch (StoreException again) {
                 if (ArchiveHealth.isOutage(again)) {
                     formerRestsUntil = loop.platform.nanos() + FORMER_REST_NANOS;

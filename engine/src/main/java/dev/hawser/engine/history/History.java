@@ -1,10 +1,14 @@
 package dev.hawser.engine.history;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.pages.Source;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
@@ -19,14 +23,12 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -127,13 +129,22 @@ public final class History implements StoreReads {
         return stretch.firstIndex() == index ? stretch : archived.run(index).from(index);
     }
 
-    /** Needs the archive only while this node's copy of the heads is damaged. */
+    /** Needs the archive only if this node's copy of that head is damaged, or was given up for room. */
     @Override
     public Store.Head head(int shard, Id128 streamKey) {
         Store.Head head = store.head(shard, streamKey);
         StoredBase stored = head.index() == 0 ? trims.base(shard) : null;
-        StreamHead archived = stored == null ? null : archivedHead(stored, streamKey);
+        StreamHead archived = stored == null ? null : StreamHead.newest(heads(stored), stored.base(), streamKey);
         return archived == null ? head : new Store.Head(archived.version(), archived.index());
+    }
+
+    @Override
+    public void expectVersions(int shard, Id128 streamKey, long first, long last) {
+        StoredBase stored = wait == null ? null : trims.base(shard);
+        StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
+        if (stored != null && head != null && Math.min(first, last) <= head.version()) {
+            log(stored).expectVersions(streamKey, head, first, last);
+        }
     }
 
     @Override
@@ -151,7 +162,7 @@ public final class History implements StoreReads {
         if (stored == null || from > stored.trimmed().index()) {
             return local;
         }
-        long archived = log(stored).skipTo(sought, from);
+        long archived = log(stored).skipTo(heads(stored), sought, from);
         return archived <= stored.trimmed().index() ? archived : Math.max(local, stored.trimmed().index() + 1);
     }
 
@@ -163,7 +174,7 @@ public final class History implements StoreReads {
         if (trims.trimmed(shard) > archived) {
             return usage(shard, tenant, through);
         }
-        return stored == null ? local : local.plus(log(stored).usage(tenant));
+        return stored == null ? local : local.plus(log(stored).usage(heads(stored), tenant));
     }
 
     /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */
@@ -216,12 +227,16 @@ public final class History implements StoreReads {
             return false;
         }
         List<byte[]> ids = append.eventIds();
-        return IntStream.range(0, keys.size())
-                .anyMatch(i -> findArchived(stored, append.streamKey(), head, keys.get(i), ids.get(i)) != 0);
+        List<Id128> possible = IntStream.range(0, keys.size()).filter(i -> head.mayHave(ids.get(i))).mapToObj(keys::get)
+                .toList();
+        return !possible.isEmpty()
+                && log(stored).findEvent(append.streamKey(), head, possible, stored.trimmed().index()) != 0;
     }
 
     private long findArchived(StoredBase stored, Id128 streamKey, StreamHead head, Id128 eventKey, byte[] id) {
-        return head.mayHave(id) ? log(stored).findEvent(streamKey, head, eventKey, stored.trimmed().index()) : 0;
+        return head.mayHave(id)
+                ? log(stored).findEvent(streamKey, head, List.of(eventKey), stored.trimmed().index())
+                : 0;
     }
 
     /** A replica that began from a base, or has rebuilt its index, has some names only in its heads. */
@@ -231,8 +246,7 @@ public final class History implements StoreReads {
         if (stored == null) {
             return names;
         }
-        List<String> archived = withHeads(stored,
-                pages -> StreamHead.names(pages, stored.base(), tenantId, from, limit));
+        List<String> archived = StreamHead.names(heads(stored), stored.base(), tenantId, from, limit);
         // The index keeps every name, also those of a forged log that a base has replaced.
         Set<String> proved = new HashSet<>(archived);
         Predicate<String> exists = name -> proved.contains(name)
@@ -249,24 +263,29 @@ public final class History implements StoreReads {
     }
 
     private @Nullable StreamHead archivedHead(StoredBase stored, Id128 streamKey) {
-        return withHeads(stored, pages -> StreamHead.find(pages, stored.base(), streamKey));
+        return StreamHead.find(heads(stored), stored.base(), streamKey);
     }
 
-    private <T extends @Nullable Object> T withHeads(StoredBase stored, Function<PageReader, T> read) {
+    private PageReader heads(StoredBase stored) {
         int shard = stored.base().shard();
-        try {
-            return read.apply(new PageReader(shard, (object, offset, length) -> {
-                try {
-                    return trims.kept(shard, object, offset, length);
-                } catch (IOException e) {
-                    throw StoreException.missing(object.toString());
-                }
-            }, shared.indexPages));
-        } catch (StoreException damaged) {
-            // Or a newer base has just replaced this one, and then looking again does no harm.
-            shared.damagedHeads.add(shard);
-            return read.apply(new PageReader(shard, source(shard), shared.indexPages));
+        return new PageReader(shard, source(shard), shared.indexPages, new Shelf(page -> keptPage(stored.base(), page),
+                (page, bytes) -> {
+                    if (shared.headsBudget.isGivenUp(stored.base(), page.object())) {
+                        trims.shelve(page, bytes);
+                    }
+                }));
+    }
+
+    private byte @Nullable [] keptPage(Base base, PageRef page) {
+        if (shared.headsBudget.isGivenUp(base, page.object())) {
+            return trims.shelved(page);
         }
+        byte[] bytes = trims.kept(base.shard(), page);
+        if (bytes == null) {
+            // Or a newer base has just replaced this one, and then looking again does no harm.
+            shared.damagedHeads.add(base.shard());
+        }
+        return bytes;
     }
 
     private @Nullable ArchivedLog holding(int shard, long index) {
@@ -297,8 +316,16 @@ public final class History implements StoreReads {
 
     Source source(int shard) {
         ArchiveWait own = wait;
-        return own == null
-                ? NOTHING
-                : (object, offset, length) -> own.call(() -> shared.readPart(shard, object, offset, length));
+        return own == null ? NOTHING : new Source() {
+            @Override
+            public byte[] read(ObjectId object, int offset, int length) {
+                return own.call(() -> shared.readFromEither(shard, objects -> objects.read(object, offset, length)));
+            }
+
+            @Override
+            public List<byte[]> readAll(List<Extent> extents) {
+                return own.call(() -> shared.readFromEither(shard, objects -> objects.readAll(extents)));
+            }
+        };
     }
 }

@@ -82,17 +82,18 @@ class HistoriesTest {
             case "formerArchive" -> former;
             default -> now;
         })));
-        assertEquals(7, histories.readPart(0, object, 0, 1)[0]);
+        assertEquals(7, histories.readFromEither(0, objects -> objects.read(object, 0, 1))[0]);
         assertTrue(histories.health.trouble().contains("has no"));
         assertThrows(StoreException.class, () -> histories.objects(0).read(object, 0, 1));
 
         fails.set(true);
         for (int read = 0; read < 2; read++) {
             assertEquals(StoreException.Kind.MISSING,
-                    assertThrows(StoreException.class, () -> histories.readPart(0, object, 0, 1)).kind());
+                    assertThrows(StoreException.class,
+                            () -> histories.readFromEither(0, objects -> objects.read(object, 0, 1))).kind());
         }
         now = TimeUnit.MINUTES.toNanos(1);
-        assertEquals(7, histories.readPart(0, object, 0, 1)[0]);
+        assertEquals(7, histories.readFromEither(0, objects -> objects.read(object, 0, 1))[0]);
     }
 
     /** The reader leaves the queue just before its deadline. Like a real one, this store's call ends at an interrupt. */

@@ -231,8 +231,8 @@ public final class Gate {
             case Message.LinkedBaseOffer offer -> checkLinkedOffer(offer);
             // A part counts only if it has the hash that a certificate leads to.
             case Message.BaseRequest _,Message.BasePart _ -> null;
-            // Each is a member's word on its own copy.
-            case Message.KeptRequest _,Message.Kept _ -> null;
+            // Each is a member's word on what it keeps or has read.
+            case Message.KeptRequest _,Message.Kept _,Message.ReadBack _ -> null;
         };
     }
 

@@ -12,6 +12,10 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's whole archived history in a few kilobytes: enough to go on with its log, and the roots by which anything
@@ -24,11 +28,13 @@ import java.util.List;
  * @param control the newest control entry by then
  * @param index where each entry, stream version and event id is; the oldest table first
  * @param heads each stream's version and greatest id, likewise. Replicas keep these on their own disks.
+ * @param layout null if its volume is in log order, as before level 4
  */
 public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogPosition end, SignedHead tip,
         Entry control,
-        Totals totals, List<Table> index, List<Table> heads) {
-    private static final int FORMAT = 1;
+        Totals totals, List<Table> index, List<Table> heads, @Nullable TenantLayout layout) {
+    private static final int LOG_ORDER_FORMAT = 1;
+    private static final int FORMAT = 2;
 
     /**
      * Of all the volumes so far.
@@ -42,7 +48,22 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
 
     /** The objects that a replica needs in order to check versions without the archive. */
     public List<PageRef> kept() {
-        return heads.stream().flatMap(table -> table.kept().stream()).toList();
+        return kept(Long.MAX_VALUE);
+    }
+
+    /** The same without the leaves of any table that has more bytes of them. Its filters still show that a stream is new. */
+    public List<PageRef> kept(long mostLeafBytes) {
+        return heads.stream().flatMap(table -> Stream.concat(table.kept().stream(),
+                table.leafBytes() <= mostLeafBytes ? table.leaves().stream() : Stream.empty())).toList();
+    }
+
+    public boolean isByTenant() {
+        return layout != null;
+    }
+
+    /** The last entry that is in a volume in log order, or 0. */
+    public long logOrderThrough() {
+        return layout == null ? end.index() : layout.after();
     }
 
     /** The history that its last entry was made in. */
@@ -63,14 +84,19 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
     }
 
     public WireWriter write(WireWriter out) {
-        tip.write(previous.write(Shards.write(shard, out.u8(FORMAT))).i64(attempt).number(volumeBytes));
+        tip.write(previous.write(Shards.write(shard, out.u8(isByTenant() ? FORMAT : LOG_ORDER_FORMAT))).i64(attempt)
+                .number(volumeBytes));
         control.write(out);
-        return out.number(totals.volumes).number(totals.events).number(totals.bytes).number(totals.timeMillis)
-                .list(index, Table::write).list(heads, Table::write);
+        BiConsumer<Table, WireWriter> writeTable = (table, to) -> table.write(to, isByTenant());
+        out.number(totals.volumes).number(totals.events).number(totals.bytes).number(totals.timeMillis)
+                .list(index, writeTable).list(heads, writeTable);
+        return layout == null ? out : layout.write(out);
     }
 
     public static Base read(Hash cluster, WireReader in) {
-        WireReader.require(in.u8() == FORMAT, "a base in a newer format");
+        int format = in.u8();
+        WireReader.require(format == FORMAT || format == LOG_ORDER_FORMAT, "a base in a newer format");
+        Function<WireReader, Table> readTable = from -> Table.read(from, format == FORMAT);
         int shard = Shards.read(in);
         Hash previous = Hash.read(in);
         long attempt = in.i64();
@@ -78,6 +104,7 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         SignedHead tip = SignedHead.read(in);
         return new Base(shard, previous, attempt, volumeBytes, tip.header().position(cluster), tip,
                 Entry.read(cluster, in), new Totals(in.number(), in.number(), in.number(), in.number()),
-                in.list(Integer.MAX_VALUE, Table::read), in.list(Integer.MAX_VALUE, Table::read));
+                in.list(Integer.MAX_VALUE, readTable), in.list(Integer.MAX_VALUE, readTable),
+                format == FORMAT ? TenantLayout.read(in) : null);
     }
 }

@@ -17,6 +17,10 @@ public record PageRef(ObjectId object, int offset, int length, Hash hash) {
         return Sha256.of(Domain.PAGE.begin(), bytes, from, length);
     }
 
+    public int end() {
+        return offset + length;
+    }
+
     public boolean matches(byte[] bytes) {
         return bytes.length == length && digest(bytes, 0, length).equals(hash);
     }

@@ -178,7 +178,7 @@ public final class Block {
         System.arraycopy(rows, entry * WORDS + PREVIOUS, to, 0, 3 * MerkleTree.WORDS);
     }
 
-    Header header(int entry) {
+    public Header header(int entry) {
         return new Header(shard(entry), term(entry), index(entry), previous(entry),
                 Hash.at(rows, entry * WORDS + OWNER_TAG), Hash.at(rows, entry * WORDS + BODY_DIGEST));
     }

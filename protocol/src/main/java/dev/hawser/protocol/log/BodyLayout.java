@@ -332,6 +332,16 @@ public final class BodyLayout {
         return EventEncoding.readEpochSecond(in) * 1000 + EventEncoding.readNanos(in) / 1_000_000;
     }
 
+    /** As {@link Event#size()}. */
+    public int eventSize(byte[] bytes, int event) {
+        WireReader in = readerAt(bytes, marks[event * MARKS + ID_END]);
+        in.skipBytes(); // the type
+        in.u8(); // the flags
+        int data = in.smallNumber();
+        in.skip(data);
+        return format == BatchFormat.V1 ? data : data + in.smallNumber();
+    }
+
     Id128 salt(byte[] bytes, int event) {
         return Id128.read(readerAt(bytes, marks[event * MARKS + SALT]));
     }

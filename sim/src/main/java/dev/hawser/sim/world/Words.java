@@ -84,6 +84,7 @@ public final class Words {
             case Message.BaseRequest m -> "part " + m.part();
             case Message.BasePart m -> m.bytes().length + " bytes";
             case Message.KeptRequest m -> "through " + m.readThrough();
+            case Message.ReadBack m -> "after " + m.after() + " through " + m.end().index();
             case Message.Kept m -> "after " + m.passedOver() + ", read through " + m.readThrough();
             case Message.PassOver m -> "term " + m.term();
             case Message.StandAside m -> "term " + m.term() + " " + of(m.incarnation());

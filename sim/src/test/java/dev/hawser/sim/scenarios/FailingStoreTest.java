@@ -50,9 +50,9 @@ class FailingStoreTest {
         return report.resultNow();
     }
 
-    /** The last objects hold the index and the heads. */
+    /** They hold the chain, the bodies, the index and the heads. */
     @ParameterizedTest
-    @ValueSource(strings = {VOLUME, "shards/0/\\w{16}-1", "shards/0/\\w{16}-2"})
+    @ValueSource(strings = {VOLUME, "shards/0/\\w{16}-1", "shards/0/\\w{16}-2", "shards/0/\\w{16}-3"})
     void oneFlippedBitHoldsTheTrimUntilItsObjectIsWrittenAgain(String object) {
         playArchived((s, _) -> {
             String name = first(s, object);
@@ -69,7 +69,7 @@ class FailingStoreTest {
 
     /** No read needs these any more, but a restore checks each volume by them. */
     @ParameterizedTest
-    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2"})
+    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-3"})
     void whatWasWrittenWithAnOlderVolumeIsWrittenAgainBeforeItsTrim(String object) {
         playArchived((s, archivist) -> {
             String name = first(s, object);
@@ -210,7 +210,7 @@ class FailingStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {VOLUME, "shards/0/base-.*", "shards/0/\\w{16}-2", "genesis/.*", "eras/.*/directory/.*",
+    @ValueSource(strings = {VOLUME, "shards/0/base-.*", "shards/0/\\w{16}-3", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})
     void whatIsLostIsWrittenAgainThoughNoTrimIsDue(String object) {
         playArchived((s, _) -> {
@@ -222,7 +222,7 @@ class FailingStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-2", "genesis/.*", "eras/.*/directory/.*",
+    @ValueSource(strings = {"shards/0/base-.*", "shards/0/\\w{16}-3", "genesis/.*", "eras/.*/directory/.*",
             "eras/.*/certificates/.*"})
     void aFlushLeavesWhatARestoreStartsFrom(String object) {
         playArchived((s, archivist) -> {

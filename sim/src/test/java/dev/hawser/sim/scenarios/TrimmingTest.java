@@ -295,9 +295,9 @@ class TrimmingTest {
         });
     }
 
-    /** Damage holds the trim at the first volume, which it leaves with a later one's base. A newer volume takes in those heads. */
+    /** Damage holds the trim at the second volume, until a newer one has taken in its heads. */
     @Test
-    void aTableThatAnEarlierTrimHasReadIsReadAgainWithItsVolume() {
+    void aTableThatIsLostBetweenTwoTrimsIsWrittenAgain() {
         Archiving.playArchived((s, archivist) -> {
             Map<String, byte[]> objects = Archiving.objects(s);
             Set<String> before = Set.copyOf(objects.keySet());
@@ -314,7 +314,8 @@ class TrimmingTest {
             s.within(60 * SECOND, "the first is trimmed",
                     () -> Archiving.members(s).stream().allMatch(member -> Archiving.trimmed(member) > 0));
             s.run(20 * SECOND);
-            Base base = s.a.boot().store().trims().base(0).base();
+            Base base = new ShardObjects(s.world.archive, s.world.cluster(), 0)
+                    .base(s.replica(s.a).log().archived().statement().base());
             long certified = base.end().index();
             IntStream.range(0, 5).forEach(_ -> Archiving.commit(s, s.newAppend()));
             s.within(60 * SECOND, "there is a newer one", () -> s.replica(s.a).log().archived().through() > certified);

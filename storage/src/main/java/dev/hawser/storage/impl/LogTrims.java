@@ -108,8 +108,13 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     }
 
     @Override
-    public byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException {
-        return WholeFiles.read(disk, name(shard, object), offset, length);
+    public byte @Nullable [] kept(int shard, PageRef page) {
+        try {
+            byte[] bytes = WholeFiles.read(disk, name(shard, page.object()), page.offset(), page.length());
+            return page.matches(bytes) ? bytes : null;
+        } catch (IOException missing) {
+            return null;
+        }
     }
 
     @Override
@@ -123,12 +128,12 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     }
 
     @Override
-    public void sweepKept() throws IOException {
+    public void sweepKept(long mostLeafBytes) throws IOException {
         Set<String> needed = new HashSet<>();
         for (StoredReplica replica : catalog.replicas()) {
             StoredBase stored = replica.base();
             if (stored != null) {
-                stored.base().kept().forEach(object -> needed.add(name(replica.shard, object.object())));
+                stored.base().kept(mostLeafBytes).forEach(object -> needed.add(name(replica.shard, object.object())));
             }
         }
         for (String name : disk.list()) {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * another. Nothing is synced, and a failure is only a miss. Safe from any thread.
  */
 final class SlotFile {
-    /** The largest page of filters, in whole blocks. */
-    private static final int SLOT_BYTES = 36 << 10;
+    /** A page of filters. The few that are larger run on over the next slots. */
+    private static final int SLOT_BYTES = 4 << 10;
+    private static final int MOST_PAGE_BYTES = 36 << 10;
     /** With one, two busy pages in the same slot would drive each other out for ever. */
     private static final int WAYS = 4;
 
@@ -31,12 +32,12 @@ final class SlotFile {
         this.disk = disk;
         this.state = state;
         this.name = name;
-        slots = Long.highestOneBit(Math.max(1, mostBytes / SLOT_BYTES));
+        slots = Long.highestOneBit(Math.max(1, (mostBytes - MOST_PAGE_BYTES) / SLOT_BYTES));
     }
 
     /** The page, if one of its slots holds what has its hash. */
     byte @Nullable [] get(PageRef page) {
-        for (int way = 0; way < WAYS && page.length() <= SLOT_BYTES; way++) {
+        for (int way = 0; way < WAYS && page.length() <= MOST_PAGE_BYTES; way++) {
             byte[] held = read(page, way, page.length());
             if (isEmpty(held)) {
                 break;
@@ -48,7 +49,7 @@ final class SlotFile {
     }
 
     void put(PageRef page, byte[] bytes) {
-        if (bytes.length <= SLOT_BYTES && !state.isShortOfSpace()) {
+        if (bytes.length <= MOST_PAGE_BYTES && !state.isShortOfSpace()) {
             int way = IntStream.range(0, WAYS).filter(each -> isEmpty(read(page, each, Long.BYTES))).findFirst()
                     .orElseGet(() -> evictions.getAndIncrement() & (WAYS - 1));
             try (Disk.Output out = disk.open(name, Disk.Access.CACHED)) {

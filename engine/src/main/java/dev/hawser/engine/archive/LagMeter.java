@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's job: finds in its own log the age and the size of what a restore would lose. It goes on from the last look. */
-final class Looker implements Supplier<@Nullable Look> {
+final class LagMeter implements Supplier<@Nullable Look> {
     private static final int STEP_ENTRIES = 4096;
     private static final int SAMPLES = 256;
 
@@ -26,7 +26,7 @@ final class Looker implements Supplier<@Nullable Look> {
      * @param published gives the last index that a restore would have
      * @param mostCounted bytes; the size of any entries past those is estimated from samples
      */
-    Looker(Store store, int shard, Look last, LongSupplier published, long committed, long mostCounted) {
+    LagMeter(Store store, int shard, Look last, LongSupplier published, long committed, long mostCounted) {
         this.store = store;
         this.shard = shard;
         look = last;

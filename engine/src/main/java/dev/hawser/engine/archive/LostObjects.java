@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a {@link Rewrite} whenever a reader or other work finds that the store has lost a certified object. On the loop. */
-final class Rewriter {
+/** Starts a {@link VolumeRebuild} whenever a reader or other work finds that the store has lost a certified object. On the loop. */
+final class LostObjects {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ShardSet set;
@@ -29,7 +29,7 @@ final class Rewriter {
     /** Apart, or readers who keep missing what cannot be made again would take every turn from a trim. */
     private final Map<Integer, Long> readersRetryAt = new HashMap<>();
 
-    Rewriter(ShardSet set, Proofs proofs, Publisher publisher, Lane lane) {
+    LostObjects(ShardSet set, Proofs proofs, Publisher publisher, Lane lane) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
@@ -67,7 +67,7 @@ final class Rewriter {
         }
         retryAt.put(id, loop.now() + Long.MAX_VALUE / 2);
         lane.run(id, Urgency.REDUNDANCY,
-                new Rewrite(loop, proofs, publisher, set.histories.objects(id),
+                new VolumeRebuild(loop, proofs, publisher, set.histories.objects(id),
                         new Certified(newest, shard.committed()), lost, entry),
                 () -> !shard.isDropped(), wrote -> {
                     boolean mended = Boolean.TRUE.equals(wrote);

@@ -2,18 +2,20 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.shard.ArchivedLog;
-import dev.hawser.archive.shard.ArchivedLog.Piece;
 import dev.hawser.archive.shard.BaseBuilder;
-import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.shard.LogOrderReader;
+import dev.hawser.archive.shard.LogOrderReader.Piece;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.Draft;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.LogOrderVolume;
+import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * the volume before, and those are lost too, it begins there. Nothing is uploaded before it is known to have the certified
  * bytes, since any others would spoil the name. The result is whether the lost object is back.
  */
-final class Rewrite implements Supplier<@Nullable Boolean> {
+final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     private final Loop loop;
     private final Proofs proofs;
     private final Publisher publisher;
@@ -42,13 +44,15 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
     private final long entry;
     /** The oldest first. */
     private final ArrayDeque<Target> todo = new ArrayDeque<>();
-    private final Volume volume = new Volume();
+    private final VolumeBuffer buffer = new VolumeBuffer();
     private boolean begun;
     /** Null if it is lost. Its index describes every volume. */
     private @Nullable Base newestBase;
     /** The last that was written, so that a loss which it does not mend ends the job. */
     private Hash written = Hash.ZERO;
     private @Nullable Making making;
+    /** Whether the present volume, whose base is lost, has proved not to be in log order. */
+    private boolean triedLogOrder;
 
     /** @param certified null if this log no longer has its certificate */
     private record Target(Hash base, Hash previous, long end, @Nullable Certified certified) {
@@ -63,7 +67,7 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
     }
 
     /** @param entry of the volume that was being read when the object was missed, or 0 */
-    Rewrite(Loop loop, Proofs proofs, Publisher publisher, ShardObjects objects, Certified newest, String lost,
+    VolumeRebuild(Loop loop, Proofs proofs, Publisher publisher, ShardObjects objects, Certified newest, String lost,
             long entry) {
         this.loop = loop;
         this.proofs = proofs;
@@ -106,6 +110,7 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
             Certified before = target.certified == null ? null : target.certified.before(loop.store);
             todo.push(before == null ? Target.of(objects.base(target.previous)) : Target.of(before));
             making = null;
+            triedLogOrder = false;
             return null;
         }
     }
@@ -138,44 +143,85 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
         Base previous = target.previous.equals(Hash.ZERO) ? null : objects.base(target.previous);
         Base base = unlessLost(() -> objects.base(target.base));
         long first = previous == null ? 1 : previous.end().index() + 1;
-        List<Piece> pieces = Stream.of(newestBase, base).filter(Objects::nonNull)
-                .map(each -> unlessLost(() -> piecesOf(each, first))).filter(Objects::nonNull).findFirst().orElse(null);
         Stretches log = new Stretches(loop.store, objects.cluster(), objects.shard(), target.end,
                 base == null ? null : base.tip().seal());
-        long attempt;
-        byte[] bytes;
-        if (pieces != null || base != null) {
-            attempt = base != null
-                    ? base.attempt()
-                    : Objects.requireNonNull(pieces).getLast().page().object().attempt();
-            PageRef last = pieces == null ? null : pieces.getLast().page();
-            int size = last != null ? last.offset() + last.length() : Objects.requireNonNull(base).volumeBytes();
-            bytes = unlessLost(() -> objects.store().get(volumeName(attempt), 0, size));
-            if (bytes == null && !(pieces == null ? cut(log, first) : cut(log, first, pieces))) {
-                return false;
-            } else if (bytes == null && pieces != null && lost.equals(volumeName(attempt))) {
-                volume.upload(objects, attempt, () -> {});
-                finish();
-                return true;
-            }
-        } else if (cut(log, first)) {
-            attempt = volume.usualAttempt(target.previous);
-            bytes = null;
-        } else {
-            return false;
+        boolean byTenant = base != null
+                ? base.isByTenant()
+                : triedLogOrder || (previous != null && previous.isByTenant());
+        Draft draft = new Draft(objects.store());
+        StoredVolume stored = byTenant
+                ? draftByTenant(target, base, log, first, draft)
+                : draftInLogOrder(target, base, log, first, draft);
+        if (stored != null && draft.isApproved()) {
+            finish();
+        } else if (stored != null) {
+            making = new Making(previous, stored, draft, base == null && !byTenant);
         }
-        making = new Making(previous, attempt, bytes == null ? volume.toBytes() : bytes);
-        return true;
+        return stored != null;
+    }
+
+    /** Returns null if it cannot. It approves the draft if that has the lost object, and is known to be right. */
+    private @Nullable StoredVolume draftByTenant(Target target, @Nullable Base base, Stretches log, long first,
+            Draft draft) {
+        StoredVolume certified = base == null ? null : StoredVolume.of(base);
+        List<PageRef> missing = certified == null
+                ? List.of()
+                : certified.objects().stream().filter(object -> !has(objects.name(object.object()))).toList();
+        if (certified != null && missing.isEmpty()) {
+            return certified;
+        }
+        Volume volume = Volume.empty(true, buffer);
+        if (!cut(log, first, volume)) {
+            return null;
+        } else if (certified == null) {
+            return volume.upload(keptIn(draft), volume.usualAttempt(target.previous));
+        } else if (!volume.upload(keptIn(draft), certified.attempt()).objects().containsAll(missing)) {
+            return null;
+        }
+        draft.kept().objects().keySet()
+                .retainAll(missing.stream().map(object -> objects.name(object.object())).toList());
+        if (draft.kept().objects().containsKey(lost)) {
+            draft.approve();
+        }
+        return certified;
+    }
+
+    /** The same for the earlier layout. */
+    private @Nullable StoredVolume draftInLogOrder(Target target, @Nullable Base base, Stretches log, long first,
+            Draft draft) {
+        List<Piece> pieces = Stream.of(newestBase, base).filter(each -> each != null && first <= each.logOrderThrough())
+                .map(each -> unlessLost(() -> piecesOf(Objects.requireNonNull(each), first))).filter(Objects::nonNull)
+                .findFirst().orElse(null);
+        PageRef last = pieces == null ? null : pieces.getLast().page();
+        StoredVolume certified = base != null
+                ? StoredVolume.of(base)
+                : last == null ? null : StoredVolume.inLogOrder(last.object().attempt(), last.end());
+        if (certified != null && has(objects.name(certified.id()))) {
+            return certified;
+        }
+        LogOrderVolume volume = new LogOrderVolume(buffer);
+        if (!(pieces == null ? cut(log, first, volume) : cut(log, first, pieces, volume))) {
+            return null;
+        }
+        StoredVolume stored = volume.upload(keptIn(draft),
+                certified == null ? volume.usualAttempt(target.previous) : certified.attempt());
+        if (pieces != null && lost.equals(objects.name(stored.id()))) {
+            draft.approve();
+        }
+        return stored;
+    }
+
+    private ShardObjects keptIn(Draft draft) {
+        return new ShardObjects(draft.kept(), objects.cluster(), objects.shard());
     }
 
     private List<Piece> piecesOf(Base base, long first) {
         PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
-        return new ArchivedLog(objects.cluster(), base, pages, pages).restOfVolume(first);
+        return new LogOrderReader(objects.cluster(), base, pages, pages).restOfVolume(first);
     }
 
     /** Returns whether this log gives the very bytes that an index describes. */
-    private boolean cut(Stretches log, long first, List<Piece> pieces) {
-        volume.clear();
+    private static boolean cut(Stretches log, long first, List<Piece> pieces, LogOrderVolume volume) {
         long next = first;
         for (Piece piece : pieces) {
             Stretch stretch = log.forms(next, piece.last()).stream().filter(form -> volume.isPage(form, piece.page()))
@@ -190,8 +236,7 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
     }
 
     /** Without an index, only the base that follows shows whether it is right. Returns false if this log lacks the entries. */
-    private boolean cut(Stretches log, long first) {
-        volume.clear();
+    private static boolean cut(Stretches log, long first, Volume volume) {
         for (long next = first; next <= log.last();) {
             Stretch stretch = log.from(next);
             if (stretch == null) {
@@ -209,19 +254,22 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
             publisher.publish(done.certified.certificate());
         }
         written = done.base;
+        triedLogOrder = false;
         making = null;
     }
 
     /** Makes the base twice: first as a draft, to see its digest, and then in the store. */
     private final class Making {
-        private final Draft draft = new Draft(objects.store());
+        private final Draft draft;
+        private final boolean mayBeByTenant;
         private final Supplier<BaseBuilder> builders;
         private BaseBuilder builder;
 
-        Making(@Nullable Base previous, long attempt, byte[] volumeBytes) {
-            draft.keep(volumeName(attempt), volumeBytes);
+        Making(@Nullable Base previous, StoredVolume volume, Draft draft, boolean mayBeByTenant) {
+            this.draft = draft;
+            this.mayBeByTenant = mayBeByTenant;
             builders = () -> BaseBuilder.writing(new ShardObjects(draft, objects.cluster(), objects.shard()), previous,
-                    attempt, volumeBytes.length, proofs::verifies, volume);
+                    volume, proofs::verifies, buffer);
             builder = builders.get();
         }
 
@@ -231,7 +279,9 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
             if (made == null) {
                 return true;
             } else if (!made.digest().equals(todo.element().base)) {
-                return false;
+                making = null;
+                triedLogOrder = true;
+                return mayBeByTenant;
             } else if (draft.isApproved()) {
                 finish();
             } else {
@@ -240,10 +290,6 @@ final class Rewrite implements Supplier<@Nullable Boolean> {
             }
             return true;
         }
-    }
-
-    private String volumeName(long attempt) {
-        return objects.name(new ObjectId(attempt, 0));
     }
 
     private boolean has(String name) {

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -33,14 +32,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replicas their bases: to trim what they have, or to start past what they lack. Nothing else shortens a log. */
-final class Trimmer {
-    /** A trim that fails may have read a whole volume first. */
+final class BaseInstaller {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ShardSet set;
     private final Loop loop;
     private final Publisher publisher;
-    private final Rewriter rewriter;
+    private final LostObjects lostObjects;
+    private final ReadBackIndex readBack;
     private final Lanes lanes;
     final PeerBases peers;
     private final Set<Integer> trimming = new HashSet<>();
@@ -49,69 +48,55 @@ final class Trimmer {
     /** The replicas that wait for a majority to confirm a base. */
     private final Set<HostedShard> confirming = new HashSet<>();
     private final Map<Integer, Long> retryAt = new HashMap<>();
-    /** A full member takes no entries, so it hears of newer certificates only from its leader's offers. */
-    private final Map<Integer, ArchiveCertificate> offered = new HashMap<>();
-    /** By shard, where this process found the log to begin, or has since started it. It has read back what it trimmed after that. */
-    private final Map<Integer, Long> beganAfter = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
     private @Nullable List<Runnable> held;
     private boolean sweeping;
+    private long mostLeafBytes;
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
 
-    Trimmer(ShardSet set, Publisher publisher, Rewriter rewriter, Lanes lanes) {
+    BaseInstaller(ShardSet set, Publisher publisher, LostObjects lostObjects, ReadBackIndex readBack, Lanes lanes) {
         this.set = set;
         loop = set.loop;
         this.publisher = publisher;
-        this.rewriter = rewriter;
+        this.lostObjects = lostObjects;
+        this.readBack = readBack;
         this.lanes = lanes;
         peers = new PeerBases(set);
+        set.histories.headsBudget.review();
         // Each start checks the copies, so that an outage of the store does not find one damaged.
         IntStream.range(0, loop.directory.shardCount()).filter(shard -> loop.store.trims().base(shard) != null)
-                .forEach(shard -> {
-                    set.histories.damagedHeads.add(shard);
-                    beganAfter.put(shard, loop.store.trims().trimmed(shard));
-                });
+                .forEach(set.histories.damagedHeads::add);
     }
 
-    /** The last entry that a replica may neither keep nor have read back, or 0. */
-    long passedOver(int shard) {
-        return Math.min(beganAfter.getOrDefault(shard, 0L), loop.store.trims().trimmed(shard));
-    }
-
-    /** The newest certificate that is known to be committed, and whose entries this replica has. */
-    @Nullable
-    ArchiveCertificate newest(HostedShard shard) {
-        ArchiveCertificate own = shard.replica.log().archived();
-        ArchiveCertificate offer = offered.get(shard.id);
-        if (offer != null && offer.through() > (own == null ? 0 : own.through())
-                && shard.replica.log().holds(offer.statement().end())) {
-            return offer;
-        }
-        offered.remove(shard.id);
-        return own;
-    }
-
-    /** {@code through} ends a stored run, and the newest committed certificate covers it. If it is trimmed already, only the base is new. */
+    /** {@code through} ends a stored run that has been read back. If it is trimmed already, only the base is new. */
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
-        ArchiveCertificate certificate = newest(shard);
-        if (certificate == null || through > certificate.through() || !publisher.isReady() || set.mustKeepLogs()
+        ArchiveCertificate read = readBack.certificate(shard);
+        if (read == null || through > read.through() || !publisher.isReady() || set.mustKeepLogs()
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }
-        Preparation preparation = new Preparation(shard.id, new Certified(certificate, shard.committed()), through);
-        HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), preparation, keptNow(shard));
-        Supplier<@Nullable Base> job = rewriter.watching(shard.id, copy, preparation.seen::place);
+        StoredBase own = loop.store.trims().base(shard.id);
+        // An earlier release took the newest base, which may still be ahead.
+        ArchiveCertificate certificate = own != null && own.certificate().through() > read.through()
+                ? own.certificate()
+                : read;
+        HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), () -> {
+            Base base = set.histories.objects(shard.id).base(certificate.statement().base());
+            publisher.publish(certificate);
+            return base;
+        }, keptNow(shard));
+        Supplier<@Nullable Base> job = lostObjects.watching(shard.id, copy, certificate::through);
         start(lanes.trims, held != null, shard, copy, job, base -> {
             trimming.remove(shard.id);
             if (base == null) {
                 retryAt.put(shard.id, loop.now() + RETRY_NANOS);
                 return;
             }
-            LogPosition trimmed = trimmedAfter(shard, base, preparation.through());
+            LogPosition trimmed = trimmedAfter(shard, base, through);
             if (trimmed != null
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
@@ -140,7 +125,7 @@ final class Trimmer {
         LogPosition end = certificate.statement().end();
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             LogResets.goOnFrom(replica, end);
-            offered.merge(shard.id, certificate, (one, other) -> one.through() >= other.through() ? one : other);
+            readBack.onOffer(shard, certificate);
         } else {
             startFrom(shard, certificate, inForce, false);
         }
@@ -174,7 +159,7 @@ final class Trimmer {
                 new OverruledLogs(set).setAside(shard, 0, set::replaceWithEmpty);
                 return;
             }
-            beganAfter.put(shard.id, end.index());
+            readBack.onStartFrom(shard, base);
             LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
         };
         Hash digest = certificate.statement().base();
@@ -224,38 +209,9 @@ final class Trimmer {
         }
     }
 
-    /** Reads back what must be in the archive before a trim. */
-    private final class Preparation implements Supplier<@Nullable Base> {
-        private final int shard;
-        private final Certified newest;
-        private final long wanted;
-        private final LastLook.Seen seen = new LastLook.Seen();
-        private @Nullable LastLook look;
-
-        Preparation(int shard, Certified newest, long wanted) {
-            this.shard = shard;
-            this.newest = newest;
-            this.wanted = wanted;
-        }
-
-        @Override
-        public @Nullable Base get() {
-            if (look != null) {
-                return look.step() ? look.base() : null;
-            }
-            look = LastLook.beforeTrim(loop.store, set.histories.objects(shard), newest, wanted, seen);
-            publisher.publish(newest.certificate());
-            return null;
-        }
-
-        long through() {
-            return Objects.requireNonNull(look).through();
-        }
-    }
-
     private Set<PageRef> keptNow(HostedShard shard) {
         StoredBase stored = loop.store.trims().base(shard.id);
-        return stored == null ? Set.of() : Set.copyOf(stored.base().kept());
+        return stored == null ? Set.of() : Set.copyOf(stored.base().kept(set.histories.headsBudget.mostLeafBytes()));
     }
 
     /** All that is stored must be archived in the end, as it must be indexed, so it has the same urgency. */
@@ -293,6 +249,9 @@ final class Trimmer {
     void eachSecond(boolean droppedAny) {
         peers.eachSecond();
         mendHeads();
+        long most = set.histories.headsBudget.mostLeafBytes();
+        sweepDue |= most < mostLeafBytes;
+        mostLeafBytes = most;
         if (droppedAny) {
             sweepAfterSync();
         }
@@ -304,7 +263,7 @@ final class Trimmer {
 
     private boolean sweep() {
         try {
-            loop.store.trims().sweepKept();
+            loop.store.trims().sweepKept(set.histories.headsBudget.mostLeafBytes());
             return true;
         } catch (IOException e) {
             return false;

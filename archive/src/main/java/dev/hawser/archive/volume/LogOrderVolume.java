@@ -1,4 +1,4 @@
-package dev.hawser.archive.shard;
+package dev.hawser.archive.volume;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.Content;
@@ -12,33 +12,22 @@ import dev.hawser.protocol.log.Stretch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.io.ByteArrayInputStream;
-import java.util.Arrays;
 
-/**
- * A range of one shard's log as one object: stretch after stretch, in the forms in which members copy them. Use one for
- * volume after volume. Only a full collection frees arrays of this size, and on one core that stops the node for 100 ms or more.
- */
-public final class Volume {
-    /** A leader ends a volume with the stretch that takes it past this size, or past its own lower limit. */
-    public static final int FULL_BYTES = 16 << 20;
-    static final int MAX_BYTES = FULL_BYTES + 2 * SealedBatch.MAX_WEIGHT;
-    /** About what a step may send or read. */
-    static final int PIECE_BYTES = 256 << 10;
-    private static final int SPARE_BYTES = 1 << 20;
-
+/** A volume as before level 4: one object of stretch after stretch, in the forms in which members copy them. */
+public final class LogOrderVolume implements Volume {
+    private final VolumeBuffer buffer;
     private final WireWriter encoding = new WireWriter();
-    private byte[] bytes = {};
     private int size;
     private long weight;
 
-    public void clear() {
-        size = 0;
-        weight = 0;
+    public LogOrderVolume(VolumeBuffer buffer) {
+        this.buffer = buffer;
     }
 
+    @Override
     public void add(Stretch stretch) {
         encode(stretch);
-        System.arraycopy(encoding.array(), 0, room(size + encoding.size()), size, encoding.size());
+        System.arraycopy(encoding.array(), 0, buffer.room(size + encoding.size()), size, encoding.size());
         size += encoding.size();
         weight += stretch.weight();
     }
@@ -56,34 +45,19 @@ public final class Volume {
         }
     }
 
-    /** Its array, made at least this long. */
-    byte[] room(int length) {
-        if (length > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(length, Math.min(2 * length, FULL_BYTES + SPARE_BYTES)));
-        }
-        return bytes;
-    }
-
-    public byte[] toBytes() {
-        return Arrays.copyOf(bytes, size);
-    }
-
-    /** Names its objects, unless that name is spoilt. It follows from the bytes, so that a lost base can be made again. */
+    @Override
     public long usualAttempt(Hash previousBase) {
-        return Sha256.of(Sha256.scratch(), bytes, 0, size).a() ^ previousBase.a();
+        return Sha256.of(Sha256.scratch(), buffer.room(size), 0, size).a() ^ previousBase.a();
     }
 
-    /** More than its bytes if its events are small, since each takes memory while the index is made. */
+    @Override
     public long weight() {
         return weight;
     }
 
-    /**
-     * Returns its size. Whether the store has it shows when its base is made.
-     *
-     * @param pause is run each time that the store has read a piece, and may wait
-     */
-    public int upload(ShardObjects objects, long attempt, Runnable pause) {
+    @Override
+    public StoredVolume uploadSome(ShardObjects objects, long attempt, Runnable pause) {
+        byte[] bytes = buffer.room(size);
         objects.store().put(objects.name(new ObjectId(attempt, 0)),
                 new Content(size, () -> new ByteArrayInputStream(bytes, 0, size) {
                     @Override
@@ -95,11 +69,11 @@ public final class Volume {
                         return count;
                     }
                 }));
-        return size;
+        return StoredVolume.inLogOrder(attempt, size);
     }
 
     /** Hashes each entry. */
-    static Stretch readStretch(Hash cluster, WireReader in) {
+    public static Stretch readStretch(Hash cluster, WireReader in) {
         return in.bool() ? Run.read(cluster, in) : SealedBatch.read(cluster, in);
     }
 }

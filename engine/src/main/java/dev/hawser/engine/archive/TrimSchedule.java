@@ -26,18 +26,17 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Decides when each of a node's replicas is trimmed, or starts from a base. See {@code docs/internals/archive.md}. */
-final class Trimming {
+final class TrimSchedule {
     private static final int SHARDS_A_SECOND = 256;
 
-    private record Asked(HostedShard shard, long certified) {}
+    private record Asked(HostedShard shard, long certified, long readBack) {}
 
     private final ShardSet set;
     private final Loop loop;
-    final Trimmer trimmer;
-    private final WholeLooks looks;
+    final BaseInstaller installer;
+    final ReadBackIndex readBack;
     final BaseOffers offers;
-    final Keepers keepers;
-    private final Leavers leavers;
+    final EarlierSkips earlierSkips;
     private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
@@ -47,16 +46,16 @@ final class Trimming {
     private boolean looking;
     private int hosted;
 
-    Trimming(ShardSet set, Proofs proofs, Publisher publisher, Rewriter rewriter, Scrubber scrubber, Lanes lanes) {
+    TrimSchedule(ShardSet set, Proofs proofs, Publisher publisher, LostObjects lostObjects, Scrubber scrubber,
+            Lanes lanes) {
         this.set = set;
         loop = set.loop;
-        trimmer = new Trimmer(set, publisher, rewriter, lanes);
-        looks = new WholeLooks(set, rewriter, lanes.wholeLooks);
-        keepers = new Keepers(set, trimmer, looks);
-        offers = new BaseOffers(set, proofs, looks, keepers, scrubber);
-        leavers = new Leavers(set, keepers);
+        readBack = new ReadBackIndex(set, lostObjects, lanes.readBacks, shard -> consider(List.of(shard), () -> {}));
+        installer = new BaseInstaller(set, publisher, lostObjects, readBack, lanes);
+        earlierSkips = new EarlierSkips(set, readBack);
+        offers = new BaseOffers(set, proofs, readBack, earlierSkips, scrubber);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
-        set.host.trimWith(offers::offer, leavers::mayGo);
+        set.host.trimWith(offers::offer, earlierSkips::allowMove);
         set.repairs.tell(this::onDamage);
     }
 
@@ -66,7 +65,7 @@ final class Trimming {
     }
 
     private long trimmable(HostedShard shard) {
-        ArchiveCertificate newest = trimmer.newest(shard);
+        ArchiveCertificate newest = readBack.newest(shard);
         return newest == null ? 0 : newest.through();
     }
 
@@ -97,9 +96,8 @@ final class Trimming {
     }
 
     void eachSecond() {
-        looks.eachSecond();
-        keepers.eachSecond();
-        leavers.eachSecond();
+        readBack.eachSecond();
+        earlierSkips.eachSecond();
         offers.eachSecond();
         reserve.eachSecond();
         if (set.failureDetector.anyDiskFull()) {
@@ -107,28 +105,37 @@ final class Trimming {
             set.all().stream().filter(shard -> shard.replica.leads())
                     .forEach(shard -> fullMembers(shard).forEach(node -> offers.offerNewest(shard, node)));
         }
-        trimmer.eachSecond(set.all().size() < hosted);
+        installer.eachSecond(set.all().size() < hosted);
         hosted = set.all().size();
         if (!looking) {
-            List<Asked> next = set.all().stream().filter(shard -> shard.id > lookedThrough)
+            List<HostedShard> next = set.all().stream().filter(shard -> shard.id > lookedThrough)
                     .sorted(Comparator.comparingInt(shard -> shard.id)).limit(SHARDS_A_SECOND)
-                    .map(shard -> new Asked(shard, trimmable(shard))).toList();
-            lookedThrough = next.size() < SHARDS_A_SECOND ? Shards.DIRECTORY : next.getLast().shard.id;
+                    .toList();
+            lookedThrough = next.size() < SHARDS_A_SECOND ? Shards.DIRECTORY : next.getLast().id;
             looking = true;
-            loop.offload(Urgency.INDEX, () -> judge(next), verdicts -> {
-                looking = false;
-                verdicts.forEach(this::act);
-            });
+            loop.offload(Urgency.INDEX, () -> {
+                set.histories.headsBudget.review();
+                return next;
+            }, shards -> consider(shards, () -> looking = false));
         }
+    }
+
+    private void consider(List<HostedShard> shards, Runnable judged) {
+        List<Asked> asked = shards.stream().map(shard -> new Asked(shard, trimmable(shard), readBack.through(shard)))
+                .toList();
+        loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> {
+            judged.run();
+            verdicts.forEach(this::act);
+        });
     }
 
     private Map<Asked, Retention.Verdict> judge(List<Asked> asked) {
         Map<Asked, Retention.Verdict> verdicts = new LinkedHashMap<>();
         try {
-            Retention retention = Retention.of(loop);
+            Retention retention = Retention.of(loop, set.histories.headsBudget);
             for (Asked each : asked) {
                 try {
-                    verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified));
+                    verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified, each.readBack));
                 } catch (DamagedException damage) {
                     set.repairs.found(damage);
                 }
@@ -141,22 +148,29 @@ final class Trimming {
 
     private void act(Asked asked, Retention.Verdict verdict) {
         overdue.set(asked.shard.id, verdict.overdue());
-        if (verdict.trimTo() == 0) {
+        if (asked.shard.isDropped()) {
+            return;
+        } else if (verdict.wanted() == 0) {
             trimmedUnder.put(asked.shard.id, asked.certified);
+        }
+        readBack.want(asked.shard, verdict.wanted());
+        if (verdict.trimTo() == 0) {
             renewBase(asked.shard);
-        } else if (!asked.shard.isDropped()) {
-            trimmer.trim(asked.shard, verdict.trimTo());
+        } else {
+            installer.trim(asked.shard, verdict.trimTo());
         }
     }
 
-    /** In an outage a leader has only its own base to offer. Once its signers have left, new members could not help to prove it. */
+    /**
+     * In an outage a leader has only its own base to offer. Once its signers have left, that takes a checkpoint on its certificate's
+     * entry, which the others are sure to have only if it is past the read-back index.
+     */
     private void renewBase(HostedShard shard) {
         StoredBase stored = loop.store.trims().base(shard.id);
-        ArchiveCertificate newest = shard.replica.log().archived();
-        if (stored != null && newest != null && newest.through() > stored.certificate().through() && !shard.isDropped()
-                && !isInForce(stored.certificate()) && isInForce(newest)
+        if (stored != null && readBack.through(shard) > stored.certificate().through()
+                && !isInForce(stored.certificate())
                 && loop.store.health() == Store.Health.OK) {
-            trimmer.trim(shard, stored.trimmed().index());
+            installer.trim(shard, stored.trimmed().index());
         }
     }
 
@@ -183,7 +197,7 @@ final class Trimming {
     private void onOffer(HostedShard shard, int from, ArchiveCertificate certificate, int generation,
             List<Seal> proof) {
         if (from == shard.replica.leader() && loop.platform.archive() != null) {
-            trimmer.onOffer(shard, certificate, () -> offers.areInForce(shard.id, generation, proof));
+            installer.onOffer(shard, certificate, () -> offers.areInForce(shard.id, generation, proof));
         }
     }
 
@@ -191,7 +205,8 @@ final class Trimming {
     private void onDamage(HostedShard shard, long index) {
         Store.Span span = index <= certified(shard) ? loop.store.span(shard.id, index) : null;
         if (span != null) {
-            trimmer.trim(shard, span.last());
+            readBack.want(shard, span.last());
+            installer.trim(shard, span.last());
         }
     }
 }

@@ -1,0 +1,105 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.table.Row;
+import dev.hawser.archive.table.Tables;
+import dev.hawser.archive.volume.LogOrderVolume;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads {@link LogOrderVolume}s. */
+public final class LogOrderReader implements VolumeReader {
+    /** A reader whose next stretch is this near to its last will probably want those after it as well. */
+    private static final int NEAR_BYTES = 1 << 20;
+
+    /** Where the stretch that ends at an index lies. */
+    public record Piece(long last, PageRef page) {}
+
+    private final Hash cluster;
+    private final long through;
+    private final IndexTables tables;
+    private final PageReader volumePages;
+    private @Nullable Slots slots;
+    private @Nullable Stretch stretch;
+    private @Nullable PageRef stretchPage;
+
+    public LogOrderReader(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
+        this.cluster = cluster;
+        through = base.logOrderThrough();
+        tables = new IndexTables(base.index(), indexPages);
+        this.volumePages = volumePages;
+    }
+
+    @Override
+    public ArchivedLog.Slot slot(long index) {
+        if (slots == null || !slots.has(index)) {
+            PageRef page = tables.pageAt(Keys.slots(index), index);
+            boolean scans = slots != null && slots.has(index - 1);
+            slots = scans
+                    ? Slots.decode(volumePages.inOrder(page, volumePages.sharedWindowBytes()))
+                    : volumePages.decoded(page, Slots.KIND);
+        }
+        return slots.get(index);
+    }
+
+    /** Reads, and so checks, the pages that hold the slots of a range of one volume's entries. */
+    void requireSlots(long first, long last) {
+        for (long index = first; index <= last; index = (Math.ceilDiv(index, Slots.PER_PAGE) * Slots.PER_PAGE) + 1) {
+            volumePages.inOrder(tables.pageAt(Keys.slots(index), index));
+        }
+    }
+
+    /** The stretches from the one that holds an entry to the end of its volume. It reads none of them. */
+    public List<Piece> restOfVolume(long index) {
+        List<Piece> pieces = new ArrayList<>();
+        for (long next = index; next <= through; next = pieces.getLast().last + 1) {
+            Row row = Objects.requireNonNull(Tables.ceiling(tables.pages(), tables.of(next), Keys.stretch(next)));
+            if (!pieces.isEmpty() && !pieces.getLast().page.object().equals(row.page().object())) {
+                break;
+            }
+            pieces.add(new Piece(Keys.lastIndexOf(row.key()), row.page()));
+        }
+        return pieces;
+    }
+
+    @Override
+    public Stretch stretch(long index) {
+        if (stretch == null || index < stretch.firstIndex() || index > stretch.end().index()) {
+            PageRef page = tables.pageAt(Keys.stretch(index), index);
+            boolean near = stretchPage != null && stretchPage.object().equals(page.object())
+                    && Math.abs(stretchPage.offset() - page.offset()) < NEAR_BYTES;
+            int window = volumePages.sharedWindowBytes();
+            byte[] bytes = near || volumePages.hasWindow(page, window)
+                    ? volumePages.inOrder(page, window)
+                    : volumePages.bytes(page);
+            stretch = LogOrderVolume.readStretch(cluster, new WireReader(bytes));
+            stretchPage = page;
+        }
+        return stretch;
+    }
+
+    @Override
+    public byte[] encoding(long index) {
+        Stretch holding = stretch(index);
+        int place = (int) (index - holding.firstIndex());
+        if (holding instanceof Run run) {
+            Block block = run.entries();
+            return Arrays.copyOfRange(block.bytes(), block.start(place), block.end(place));
+        }
+        WireWriter out = new WireWriter();
+        ((SealedBatch) holding).entries().get(place).write(out);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.archive.pages.PageCache;
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.table.TableCheck;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.archive.TenantLayout;
+import dev.hawser.protocol.crypto.Hash;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Fetches every byte that was written with some volumes, and checks its hash. That includes tables which later ones have taken in,
+ * since a restore checks each volume by making its base again.
+ */
+public final class ReadBack {
+    private static final int CACHE_BYTES = 2 << 20;
+    private static final int FETCH_BYTES = 4 << 20;
+
+    private final ShardObjects objects;
+    private final long after;
+    /** With a cache of its own, since a page that was read long ago proves nothing of the store. */
+    private final PageReader pages;
+    /** Each returns whether it is done. */
+    private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
+
+    /** Of the volume of that base, and those before it that end past an index. */
+    public ReadBack(ShardObjects objects, Hash base, long after) {
+        this.objects = objects;
+        this.after = after;
+        pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
+        then(() -> plan(objects.base(base)));
+    }
+
+    /** Returns whether all has been read. Throws {@link StoreException} if the replicas' copies must stay. */
+    public boolean step() {
+        try {
+            if (steps.element().getAsBoolean()) {
+                steps.remove();
+            }
+            return steps.isEmpty();
+        } catch (StoreException failure) {
+            throw failure.kind() != StoreException.Kind.WRONG
+                    ? failure
+                    : new StoreException(failure.kind(), failure.getMessage()
+                            + "; this node keeps its copy, and writes the object again if you move it out of the archive");
+        }
+    }
+
+    private void then(Runnable step) {
+        steps.add(() -> {
+            step.run();
+            return true;
+        });
+    }
+
+    private void plan(Base base) {
+        Base before = ArchiveAudit.before(objects, base);
+        TenantLayout layout = base.layout();
+        if (layout == null) {
+            planInLogOrder(base, before == null ? 1 : before.end().index() + 1);
+        } else {
+            ArrayDeque<PageRef> left = new ArrayDeque<>(layout.objects());
+            steps.add(() -> readSome(left));
+        }
+        if (before != null && before.end().index() > after) {
+            then(() -> plan(before));
+        }
+    }
+
+    private boolean readSome(ArrayDeque<PageRef> left) {
+        List<PageRef> some = new ArrayList<>();
+        for (int bytes = 0; bytes < FETCH_BYTES && !left.isEmpty(); bytes += some.getLast().length()) {
+            some.add(left.remove());
+        }
+        objects.pages(some);
+        return left.isEmpty();
+    }
+
+    /** Such a base does not list its objects, so they are reached through its index. */
+    private void planInLogOrder(Base base, long first) {
+        LogOrderReader volume = new LogOrderReader(objects.cluster(), base, pages, pages);
+        then(() -> objects.requirePages(volume.restOfVolume(first).stream().map(LogOrderReader.Piece::page).toList()));
+        then(() -> volume.requireSlots(first, base.end().index()));
+        Stream.concat(base.index().stream(), base.heads().stream())
+                .filter(table -> table.lastIndex() == base.end().index())
+                .forEach(table -> steps.add(new TableCheck(pages, table)::step));
+    }
+}

@@ -1,0 +1,172 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.table.Row;
+import dev.hawser.archive.table.Tables;
+import dev.hawser.archive.volume.BodyPage;
+import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.TenantVolume;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads {@link TenantVolume}s. A reader of a stream says which entries it expects, and gets exactly their pages. One that goes in log
+ * order will touch nearly every page of its tenants in a volume, so it gets those at once.
+ */
+final class TenantReader implements VolumeReader {
+    /** The most that one reader fetches for itself at a time, and holds apart from the cache. */
+    private static final int HELD_BYTES = 8 << 20;
+
+    private final Hash cluster;
+    private final IndexTables tables;
+    private final PageReader pages;
+    private final PageReader.Kind<ChainPage> chainKind;
+    private @Nullable ChainPage chain;
+    /** The pages of the entries that are expected, which so need no chain. */
+    private final Map<Long, PageRow.Id> expected = new HashMap<>();
+    private final Map<PageRow.Id, BodyPage> held = new HashMap<>();
+    /** The first tenant whose entry was read through the chain, and whether another's was. */
+    private @Nullable Id128 tenant;
+    private boolean readsAllTenants;
+    /** The ends of the last volumes that were read ahead for one tenant, and for all. */
+    private long readAheadForOne;
+    private long readAheadForAll;
+
+    TenantReader(Hash cluster, IndexTables tables, PageReader pages) {
+        this.cluster = cluster;
+        this.tables = tables;
+        this.pages = pages;
+        chainKind = ChainPage.kind(cluster);
+    }
+
+    private ChainPage chainWith(long index) {
+        if (chain == null || !chain.has(index)) {
+            PageRef page = tables.pageAt(Keys.chain(index), index);
+            if (chain != null && chain.has(index - 1) && index <= chain.volumeEnd() && !pages.isCached(page)) {
+                pages.prefetch(tables.rows(index, index, Keys.chain(index), Keys.chain(chain.volumeEnd()))
+                        .map(Row::page).toList());
+            }
+            chain = pages.decoded(page, chainKind);
+        }
+        return chain;
+    }
+
+    @Override
+    public ArchivedLog.Slot slot(long index) {
+        ChainPage.Link link = chainWith(index).link(index);
+        return new ArchivedLog.Slot(link.position(), link.owner().high());
+    }
+
+    /** Fetches the pages of as many of these as it may hold. */
+    void expect(List<VersionRow> entries) {
+        entries.forEach(entry -> expected.put(entry.index(), Objects.requireNonNull(entry.page())));
+        hold(entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
+    }
+
+    boolean isExpected(long index) {
+        return held.containsKey(expected.get(index));
+    }
+
+    private void hold(Stream<PageRow.Id> wanted) {
+        List<PageRow.Id> ids = wanted.distinct().toList();
+        List<PageRef> places = new ArrayList<>();
+        long room = Math.min(HELD_BYTES, 2L * pages.sharedWindowBytes());
+        for (List<Row> found : Tables.rows(tables.pages(), ids.stream()
+                .map(id -> new Tables.Range(tables.of(id.volumeEnd()), Keys.page(id), Keys.page(id))).toList())) {
+            PageRow row = PageRow.decode(found.getFirst().value());
+            places.add(row.page());
+            room -= row.plainBytes();
+            if (room <= 0) {
+                break;
+            }
+        }
+        held.clear();
+        pages.decoded(places, BodyPage.KIND).forEach(page -> held.put(ids.get(held.size()), page));
+    }
+
+    @Override
+    public byte[] encoding(long index) {
+        BodyPage page = held.get(expected.get(index));
+        if (page != null) {
+            return page.encoding(index);
+        }
+        List<ChainPage.Link> rest = chainWith(index).from(index);
+        boolean scans = tenant != null;
+        return encoding(scans ? rest : rest.subList(0, 1), scans);
+    }
+
+    @Override
+    public Stretch stretch(long index) {
+        List<ChainPage.Link> links = chainWith(index).stretch(index);
+        boolean scans = tenant != null;
+        readsAllTenants = true;
+        return new SealedBatch(IntStream.range(0, links.size())
+                .mapToObj(at -> Entry.read(cluster, new WireReader(encoding(links.subList(at, links.size()), scans))))
+                .toList(),
+                Objects.requireNonNull(links.getLast().seal()));
+    }
+
+    /** Of the first of some links of the present page of the chain. The others may be wanted next. */
+    private byte[] encoding(List<ChainPage.Link> links, boolean scans) {
+        ChainPage.Link link = links.getFirst();
+        if (link.control() != null) {
+            WireWriter out = new WireWriter();
+            controlEntry(cluster, link).write(out);
+            return out.toBytes();
+        }
+        tenant = tenant == null ? link.owner() : tenant;
+        readsAllTenants |= !link.owner().equals(tenant);
+        long volumeEnd = Objects.requireNonNull(chain).volumeEnd();
+        PageRow.Id id = new PageRow.Id(volumeEnd, link.page());
+        BodyPage page = held.get(id);
+        if (page == null) {
+            PageRef place = tables.pageAt(Keys.page(id), volumeEnd);
+            if (scans && !pages.isCached(place)) {
+                readAhead(volumeEnd, link.owner());
+            }
+            page = pages.atHand(place, BodyPage.KIND);
+        }
+        if (page == null) {
+            hold(links.stream()
+                    .filter(next -> next.control() == null && (readsAllTenants || next.owner().equals(tenant)))
+                    .map(next -> new PageRow.Id(volumeEnd, next.page())));
+            page = Objects.requireNonNull(held.get(id));
+        }
+        return page.encoding(link.position().index());
+    }
+
+    /** Only once, since other readers may drive it out of the cache. */
+    private void readAhead(long volumeEnd, Id128 owner) {
+        if (volumeEnd == (readsAllTenants ? readAheadForAll : readAheadForOne)) {
+            return;
+        }
+        readAheadForOne = volumeEnd;
+        readAheadForAll = readsAllTenants ? volumeEnd : 0;
+        byte[] last = Keys.page(new PageRow.Id(volumeEnd, Integer.MAX_VALUE));
+        pages.prefetch(tables.rows(volumeEnd, volumeEnd, Keys.page(new PageRow.Id(volumeEnd, 0)), last)
+                .filter(row -> Arrays.compareUnsigned(row.key(), last) < 0).map(row -> PageRow.decode(row.value()))
+                .filter(row -> readsAllTenants || row.owner() == owner.high()).map(PageRow::page).toList());
+    }
+
+    static Entry controlEntry(Hash cluster, ChainPage.Link link) {
+        Header header = link.header();
+        return new Entry(cluster, header.shard(), header.term(), header.index(), header.previous(),
+                Objects.requireNonNull(link.control()));
+    }
+}

@@ -1,0 +1,133 @@
+package dev.hawser.archive.table;
+
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.PageWriter;
+import dev.hawser.protocol.archive.LongMerge;
+import dev.hawser.protocol.archive.Table;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a volume's rows to a list of tables, as one table that also takes in the newest few. A larger merge would hold up its shard's
+ * certificates, so that is a {@link LongMerge}, of which this then writes one more part.
+ */
+public final class TableUpdate {
+    private static final int STEP_ROWS = 4096;
+
+    /**
+     * How much is merged for one base. It is part of the format.
+     *
+     * @param divides whether a merge of more rows is made in parts, and not left undone
+     */
+    public record Pace(long mostRows, boolean divides) {}
+
+    private final TableKind kind;
+    private final Pace pace;
+    private final PageReader pages;
+    private final PageWriter out;
+    private final List<Table> tables;
+    private final List<LongMerge> longMerges;
+    private @Nullable Writing writing;
+    private boolean longMergeIsDue;
+
+    /** @param rows sorted */
+    public TableUpdate(TableKind kind, Pace pace, List<Table> tables, List<LongMerge> longMerges, List<Row> rows,
+            long lastIndex, PageWriter out) {
+        this.kind = kind;
+        this.pace = pace;
+        this.out = out;
+        this.tables = new ArrayList<>(tables);
+        this.longMerges = new ArrayList<>(longMerges);
+        pages = out.reader();
+        longMergeIsDue = pace.divides;
+        if (!rows.isEmpty()) {
+            int first = firstMerged(rows.size(), pace.mostRows);
+            writing = new Writing(from(first), rows, lastIndex, Long.MAX_VALUE);
+        }
+    }
+
+    /** Tables that a long merge is reading, and those before them, are left alone. */
+    private int firstMerged(long newRows, long mostRows) {
+        int free = longMerges.isEmpty() ? 0 : longMerges.getLast().first() + longMerges.getLast().count();
+        return free + kind.firstMerged(tables.subList(free, tables.size()), newRows, mostRows);
+    }
+
+    private LongMerge from(int first) {
+        return new LongMerge(first, tables.size() - first, new byte[0], 0, List.of());
+    }
+
+    /** Writes some rows, and returns whether that completes it. */
+    public boolean step() {
+        if (writing != null && writing.step()) {
+            writing = null;
+        }
+        if (writing == null && longMergeIsDue) {
+            longMergeIsDue = false;
+            resumeLongMerge();
+        }
+        return writing == null;
+    }
+
+    /** The newest is the smallest, and goes first, or tables would pile up behind a very large one. */
+    private void resumeLongMerge() {
+        LongMerge due = from(firstMerged(0, Long.MAX_VALUE));
+        if (due.count() > 1) {
+            longMerges.add(due);
+        }
+        if (!longMerges.isEmpty()) {
+            LongMerge merge = longMerges.removeLast();
+            writing = new Writing(merge, List.of(), tables.get(merge.first() + merge.count() - 1).lastIndex(),
+                    merge.rows() + pace.mostRows);
+        }
+    }
+
+    public List<Table> tables() {
+        return List.copyOf(tables);
+    }
+
+    public List<LongMerge> longMerges() {
+        return List.copyOf(longMerges);
+    }
+
+    private final class Writing {
+        private final LongMerge begun;
+        private final long lastIndex;
+        private final long pauseAtRows;
+        private final Merge merge;
+        private final TableWriter writer;
+
+        Writing(LongMerge begun, List<Row> rows, long lastIndex, long pauseAtRows) {
+            this.begun = begun;
+            this.lastIndex = lastIndex;
+            this.pauseAtRows = pauseAtRows;
+            List<Iterator<Row>> sources = new ArrayList<>();
+            inputs().forEach(table -> sources.add(new TableScan(pages, table, begun.nextKey())));
+            sources.add(rows.iterator());
+            merge = new Merge(sources, kind.combine());
+            writer = new TableWriter(kind, out, rows.size() + inputs().stream().mapToLong(Table::rows).sum());
+            writer.resume(begun.rows(), pages.bytes(begun.openPages()));
+        }
+
+        private List<Table> inputs() {
+            return tables.subList(begun.first(), begun.first() + begun.count());
+        }
+
+        /** Returns whether it has done its part. */
+        boolean step() {
+            long until = Math.min(pauseAtRows, writer.rows() + STEP_ROWS);
+            while (writer.rows() < until && merge.nextKey() != null) {
+                writer.add(merge.next());
+            }
+            byte[] nextKey = merge.nextKey();
+            if (nextKey == null) {
+                inputs().clear();
+                tables.add(begun.first(), writer.finish(lastIndex));
+            } else if (writer.rows() == pauseAtRows) {
+                longMerges.add(new LongMerge(begun.first(), begun.count(), nextKey, pauseAtRows, writer.pause()));
+            }
+            return nextKey == null || writer.rows() == pauseAtRows;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.hawser.protocol.archive;
+
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What a {@link Base} adds from level 4, where volumes are laid out by tenant.
+ *
+ * @param after the shard's last entry in a volume of the earlier layout, or 0
+ * @param objects all that were written with the base, each as one page: the chain, the bodies, and then the tables
+ * @param owners for each object of bodies its tenant, or zero if several share it
+ * @param merges those that are under way, the oldest first
+ */
+public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges) {
+    WireWriter write(WireWriter out) {
+        return out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
+                LongMerge::write);
+    }
+
+    static TenantLayout read(WireReader in) {
+        TenantLayout layout = new TenantLayout(in.number(), in.list(Integer.MAX_VALUE, PageRef::read),
+                in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read));
+        WireReader.require(layout.objects.size() > layout.owners.size(), "a base lists too few objects");
+        return layout;
+    }
+}
