@@ -1,10 +1,14 @@
 package dev.hawser.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +20,33 @@ public final class WireReader {
     /** Leaves room to add to any number read without overflow. */
     public static final long MAX_NUMBER = (1L << 62) - 1;
 
-    private final ByteBuffer buffer;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
 
+    /** An array is read directly, since each call of a buffer costs more than the byte that it gives. */
+    private final byte @Nullable [] array;
+    private final ByteBuffer buffer;
+    private int position;
+    private int end;
+
+    /** Reads from the buffer's position to its limit, and moves neither. */
     public WireReader(ByteBuffer buffer) {
         this.buffer = buffer;
+        array = null;
+        position = buffer.position();
+        end = buffer.limit();
     }
 
     public WireReader(byte[] bytes) {
-        this(ByteBuffer.wrap(bytes));
+        this(bytes, 0, bytes.length);
+    }
+
+    /** Positions count from the start of the array. */
+    public WireReader(byte[] bytes, int from, int to) {
+        buffer = NO_BUFFER;
+        array = bytes;
+        position = Objects.checkFromToIndex(from, to, bytes.length);
+        end = to;
     }
 
     /** Decodes a value that must fill {@code bytes} exactly. */
@@ -47,7 +70,15 @@ public final class WireReader {
 
     public int u8() {
         need(1);
-        return buffer.get() & 0xff;
+        return byteAt(position++) & 0xff;
+    }
+
+    private byte byteAt(int at) {
+        return array != null ? array[at] : buffer.get(at);
+    }
+
+    private long longAt(int at) {
+        return array != null ? (long) LONGS.get(array, at) : buffer.getLong(at);
     }
 
     public boolean bool() {
@@ -57,17 +88,22 @@ public final class WireReader {
     }
 
     public long i64() {
-        need(Long.BYTES);
-        return buffer.getLong();
+        skip(Long.BYTES);
+        return longAt(position - Long.BYTES);
     }
 
     public long number() {
-        long value = 0;
-        for (int shift = 0; shift < 63; shift += 7) {
+        int first = u8();
+        return first < 0x80 ? first : longNumber(first);
+    }
+
+    private long longNumber(int first) {
+        long value = first & 0x7f;
+        for (int shift = 7; shift < 63; shift += 7) {
             int next = u8();
             value |= (long) (next & 0x7f) << shift;
             if (next < 0x80) {
-                require(next != 0 || shift == 0, "padded number");
+                require(next != 0, "padded number");
                 require(value <= MAX_NUMBER, "number too large");
                 return value;
             }
@@ -84,7 +120,7 @@ public final class WireReader {
     public byte[] raw(int length) {
         need(length);
         byte[] bytes = new byte[length];
-        buffer.get(bytes);
+        copyTo(bytes, 0, length);
         return bytes;
     }
 
@@ -101,50 +137,64 @@ public final class WireReader {
 
     /** Refuses what {@link #string} refuses, and makes no string if the text is ASCII. */
     public void skipString() {
-        int start = position();
-        int left = smallNumber();
+        int start = position;
+        int length = skipBytes();
+        int at = position - length;
         long bits = 0;
-        for (; left >= Long.BYTES; left -= Long.BYTES) {
-            bits |= i64();
+        for (; at <= position - Long.BYTES; at += Long.BYTES) {
+            bits |= longAt(at);
         }
-        for (; left > 0; left--) {
-            bits |= u8();
+        if (at < position && at <= end - Long.BYTES) {
+            bits |= longAt(at) >>> (Long.SIZE - Byte.SIZE * (position - at));
+        } else {
+            for (; at < position; at++) {
+                bits |= byteAt(at);
+            }
         }
         if ((bits & 0x8080808080808080L) != 0) {
-            buffer.position(start);
+            position = start;
             string();
         }
     }
 
     public void skip(int length) {
         need(length);
-        buffer.position(buffer.position() + length);
+        position += length;
     }
 
     /** Reads a four-byte length, and lets nothing past it be read until the result is passed to {@link #endSized}. */
     public int beginSized() {
-        need(Integer.BYTES);
-        int length = buffer.getInt();
-        require(length >= 0 && length <= buffer.remaining(), "truncated");
-        int outerLimit = buffer.limit();
-        buffer.limit(buffer.position() + length);
+        int length = u8() << 24 | u8() << 16 | u8() << 8 | u8();
+        need(length);
+        int outerLimit = end;
+        end = position + length;
         return outerLimit;
     }
 
     /** Passes over what is left of the sized part. */
     public void endSized(int outerLimit) {
-        buffer.position(buffer.limit()).limit(outerLimit);
+        position = end;
+        end = outerLimit;
     }
 
     public int position() {
-        return buffer.position();
+        return position;
     }
 
     /** Copies what has been read or skipped since an earlier {@link #position()}. */
     public byte[] copySince(int start) {
-        byte[] bytes = new byte[buffer.position() - start];
-        buffer.get(start, bytes);
+        byte[] bytes = new byte[position - start];
+        copy(start, bytes, 0, bytes.length);
         return bytes;
+    }
+
+    /** Copies a part of what has been read or skipped. */
+    public void copy(int start, byte[] into, int at, int length) {
+        if (array != null) {
+            System.arraycopy(array, start, into, at, length);
+        } else {
+            buffer.get(start, into, at, length);
+        }
     }
 
     public String string() {
@@ -162,9 +212,15 @@ public final class WireReader {
         return text.indexOf('\uFFFD') < 0 || Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)) ? text : null;
     }
 
-    public <T> List<T> list(int limit, Function<WireReader, T> readItem) {
+    /** The number of items of the list that follows. */
+    public int listSize(int limit) {
         int count = smallNumber();
-        require(count <= limit && count <= buffer.remaining(), "list too long");
+        require(count <= limit && count <= end - position, "list too long");
+        return count;
+    }
+
+    public <T> List<T> list(int limit, Function<WireReader, T> readItem) {
+        int count = listSize(limit);
         if (count == 1) {
             // Most lists have one item, and this one holds it without an array: one cache miss less.
             return List.of(readItem.apply(this));
@@ -191,15 +247,16 @@ public final class WireReader {
     }
 
     public boolean hasMore() {
-        return buffer.hasRemaining();
+        return position < end;
     }
 
     void copyTo(byte[] into, int at, int length) {
-        buffer.get(into, at, length);
+        copy(position, into, at, length);
+        position += length;
     }
 
     /** Refuses input that has fewer bytes left. */
     public void need(int bytes) {
-        require(bytes <= buffer.remaining(), "truncated");
+        require(bytes >= 0 && bytes <= end - position, "truncated");
     }
 }

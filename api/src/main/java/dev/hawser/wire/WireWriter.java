@@ -51,6 +51,16 @@ public final class WireWriter {
         return this;
     }
 
+    /** So many words of an array, each as {@link #i64} writes it. */
+    public WireWriter words(long[] words, int from, int count) {
+        reserve(count * Long.BYTES);
+        for (int word = 0; word < count; word++) {
+            LONGS.set(buffer, size + word * Long.BYTES, words[from + word]);
+        }
+        size += count * Long.BYTES;
+        return this;
+    }
+
     /** A non-negative number, seven bits a byte, low bits first. */
     public WireWriter number(long value) {
         if (value < 0) {

@@ -45,7 +45,7 @@ final class Heartbeats {
         Link data = state.data;
         if (data != null) {
             state.framesOwed = data.serial == serial && frames > data.framesReceived();
-            host.heard(link.peer, frame);
+            host.heard(link.peer, frame.position(in.position()));
             refuseEarlierRelease(state);
         }
     }

@@ -66,6 +66,11 @@ public enum Domain {
 
     /** Starts a digest. A thread builds one at a time: compute the hashes that go into it first. */
     public WireWriter begin() {
-        return Sha256.scratch().bytes(tag);
+        return begin(Sha256.local());
+    }
+
+    /** The same, for a caller that has this thread's hasher at hand. */
+    public WireWriter begin(Sha256 sha) {
+        return sha.statement.reset().bytes(tag);
     }
 }

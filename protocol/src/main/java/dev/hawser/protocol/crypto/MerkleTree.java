@@ -25,8 +25,9 @@ public final class MerkleTree {
     private static long[] parents(long[] level) {
         int count = level.length / WORDS;
         long[] parents = new long[(count + 1) / 2 * WORDS];
+        Sha256 sha = Sha256.local();
         for (int i = 0; i + 1 < count; i += 2) {
-            Seal.branch(Hash.at(level, i * WORDS), Hash.at(level, (i + 1) * WORDS)).copyTo(parents, i / 2 * WORDS);
+            sha.finish(Domain.BRANCH.begin(sha).words(level, i * WORDS, 2 * WORDS)).copyTo(parents, i / 2 * WORDS);
         }
         if (count % 2 == 1) {
             System.arraycopy(level, level.length - WORDS, parents, parents.length - WORDS, WORDS);

@@ -1,11 +1,16 @@
 package dev.hawser.protocol.crypto;
 
 import dev.hawser.wire.WireWriter;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 
-/** Finishes digests begun by {@link Domain#begin()}, without allocating buffers. */
+/**
+ * Finishes digests begun by {@link Domain#begin()}. The static methods make a {@link Hash}. Code that hashes entry after
+ * entry uses its thread's instance, which holds the last result and makes no object.
+ */
 public final class Sha256 {
     /**
      * The signature library's digest is far faster in a JVM with no optimising compiler. It is off because the JDK's is
@@ -14,11 +19,10 @@ public final class Sha256 {
      */
     private static final boolean NATIVE = Boolean.getBoolean("hawser.nativeDigests");
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
-    private static final byte[] NOTHING = {};
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private final WireWriter scratch = new WireWriter();
+    final WireWriter statement = new WireWriter();
     private final byte[] result = new byte[Hash.BYTES];
-    private final ByteBuffer output = ByteBuffer.wrap(result);
     private final MessageDigest digest;
 
     private Sha256() {
@@ -31,30 +35,65 @@ public final class Sha256 {
         }
     }
 
+    /** For this thread alone. */
+    public static Sha256 local() {
+        return LOCAL.get();
+    }
+
     /** This thread's buffer, emptied. It is valid until the next digest begins. */
     public static WireWriter scratch() {
-        return LOCAL.get().scratch.reset();
+        return local().statement.reset();
     }
 
     public static Hash of(WireWriter statement) {
-        return of(statement, NOTHING);
+        return local().finish(statement).hash();
     }
 
     public static Hash of(WireWriter statement, byte[] tail) {
         return of(statement, tail, 0, tail.length);
     }
 
-    /** Hashes the statement followed by part of {@code tail}, which is not copied. */
     public static Hash of(WireWriter statement, byte[] tail, int from, int length) {
-        Sha256 local = LOCAL.get();
-        ByteBuffer output = local.output;
-        local.digest.update(statement.array(), 0, statement.size());
-        local.digest.update(tail, from, length);
+        return local().finish(statement, tail, from, length).hash();
+    }
+
+    public Sha256 finish(WireWriter begun) {
+        return finish(begun.array(), 0, begun.size());
+    }
+
+    /** Hashes the statement followed by part of {@code tail}, which is not copied. */
+    public Sha256 finish(WireWriter begun, byte[] tail, int from, int length) {
+        digest.update(begun.array(), 0, begun.size());
+        return finish(tail, from, length);
+    }
+
+    private Sha256 finish(byte[] last, int from, int length) {
+        digest.update(last, from, length);
         try {
-            local.digest.digest(local.result, 0, Hash.BYTES);
+            digest.digest(result, 0, Hash.BYTES);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
-        return new Hash(output.getLong(0), output.getLong(8), output.getLong(16), output.getLong(24));
+        return this;
+    }
+
+    /** One of the last result's four. */
+    public long word(int word) {
+        return (long) WORDS.get(result, word * Long.BYTES);
+    }
+
+    public Hash hash() {
+        return new Hash(word(0), word(1), word(2), word(3));
+    }
+
+    public void copyTo(long[] words, int at) {
+        words[at] = word(0);
+        words[at + 1] = word(1);
+        words[at + 2] = word(2);
+        words[at + 3] = word(3);
+    }
+
+    public WireWriter write(WireWriter out) {
+        return out.raw(result);
     }
 }

@@ -76,24 +76,24 @@ public enum BatchFormat {
     public Hash eventDigest(Id128 salt, Event event) {
         WireWriter out = this == V1 ? salt.write(new WireWriter()) : new WireWriter();
         writeEvent(out, salt, event);
-        return eventDigest(out.array(), 0, SALT_BYTES, out.size());
+        return eventDigest(Sha256.local(), out.array(), 0, SALT_BYTES, out.size()).hash();
     }
 
     /** Of an event whose fields lie from {@code from} to {@code to}. */
-    Hash eventDigest(byte[] bytes, int saltAt, int from, int to) {
-        return Sha256.of(eventDomain.begin().raw(bytes, saltAt, SALT_BYTES), bytes, from, to - from);
+    Sha256 eventDigest(Sha256 sha, byte[] bytes, int saltAt, int from, int to) {
+        return sha.finish(eventDomain.begin(sha).raw(bytes, saltAt, SALT_BYTES), bytes, from, to - from);
     }
 
     /** Of a batch whose header lies from {@code from} to {@code to}. */
     public Hash digest(long firstVersion, long timeMillis, byte[] bytes, int from, int to, List<Hash> eventDigests) {
-        WireWriter out = beginDigest(firstVersion, timeMillis).raw(bytes, from, to - from);
+        WireWriter out = beginDigest(Sha256.local(), firstVersion, timeMillis).raw(bytes, from, to - from);
         for (int event = 0; event < eventDigests.size(); event++) {
             eventDigests.get(event).write(out);
         }
         return Sha256.of(out);
     }
 
-    WireWriter beginDigest(long firstVersion, long timeMillis) {
-        return bodyDomain.begin().number(firstVersion).number(timeMillis);
+    WireWriter beginDigest(Sha256 sha, long firstVersion, long timeMillis) {
+        return bodyDomain.begin(sha).number(firstVersion).number(timeMillis);
     }
 }

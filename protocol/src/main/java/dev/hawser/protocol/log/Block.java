@@ -6,14 +6,14 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's flush for one set of members: batches of many shards, as the flat bytes that are sent and stored, with
  * what was found by hashing them in a few arrays. Entry {@code i} stands for a sealed batch of that one entry.
- * Immutable once built or read.
+ * Immutable once built or read, until {@link #takeBytes}.
  */
 public final class Block {
     /** With the most statements under one signature, this keeps every entry's path within {@link Seal#MAX_DEPTH}. */
@@ -33,10 +33,15 @@ public final class Block {
     static final int PREVIOUS = 8;
     static final int OWNER_TAG = 12;
     static final int BODY_DIGEST = 16;
-    static final int WORDS = 20;
+    static final int TENANT_END = 20;
+    static final int EARLIEST = 21;
+    static final int LATEST = 22;
+    static final int WORDS = 23;
+
+    private static final byte[] TAKEN = {};
 
     private final Hash cluster;
-    private final byte[] bytes;
+    private byte[] bytes;
     private final long[] rows;
     private final long[] hashes;
     private final SectionRows sections;
@@ -55,56 +60,43 @@ public final class Block {
 
     /** Of batches that this node has made, and so hashed already. Others read it only if none is of format 1. */
     public static Block of(Hash cluster, List<Entry> entries) {
-        int count = entries.size();
-        long[] rows = new long[count * WORDS];
-        long[] hashes = new long[count * MerkleTree.WORDS];
-        boolean format4 = false;
         int weight = 0;
         for (Entry entry : entries) {
-            format4 |= entry.body().hasFormat4Events();
             weight += entry.body().weight();
         }
-        SectionRows sections = new SectionRows(count);
+        BlockRows rows = new BlockRows(cluster, entries.size());
         WireWriter out = new WireWriter(weight);
-        for (int i = 0, row = 0; i < count; i++, row += WORDS) {
-            Entry entry = entries.get(i);
-            EventsBody body = (EventsBody) entry.body();
+        for (Entry entry : entries) {
+            int start = out.size();
             entry.write(out);
-            rows[row + TENANT_NAME_AT] = addSections(body, out.size(), sections) + 2L * Long.BYTES;
-            rows[row + END] = out.size();
-            rows[row + SHARD] = entry.shard();
-            rows[row + TERM] = entry.term();
-            rows[row + INDEX] = entry.index();
-            rows[row + SECTIONS_END] = sections.size();
-            rows[row + TENANT] = body.owner().high();
-            rows[row + TENANT + 1] = body.owner().low();
-            entry.header().previous().copyTo(rows, row + PREVIOUS);
-            entry.header().ownerTag().copyTo(rows, row + OWNER_TAG);
-            entry.header().bodyDigest().copyTo(rows, row + BODY_DIGEST);
-            entry.hash().copyTo(hashes, i * MerkleTree.WORDS);
+            rows.addOwn(out.array(), start, out.size(), entry);
         }
-        return new Block(cluster, out.array(), rows, hashes, sections, format4);
+        return rows.block(out.array());
     }
 
-    /** Of a body whose encoding stops at {@code end}. Returns where its tenant's id is. */
-    private static int addSections(EventsBody body, int end, SectionRows rows) {
-        int tenantAt = end - body.bytesFromTenant();
-        int at = tenantAt + body.sections().get(0).unsequenced().tenantBytes()
-                + (body instanceof Sections ? Sections.LIST_BYTES + Long.BYTES : 0);
-        for (EventBatch section : body.sections()) {
-            rows.add(at, section.firstVersion(), section.unsequenced().streamKey());
-            section.unsequenced().eventKeys().forEach(rows::addEvent);
-            at += section.unsequenced().bytesAfterTenant() + Long.BYTES;
-        }
-        return tenantAt;
-    }
-
-    /** Copies the entries, and computes every hash from their content. */
     public static Block read(Hash cluster, WireReader in) {
+        return read(cluster, in, byte[]::new);
+    }
+
+    /**
+     * Copies the entries, and computes every hash from their content.
+     *
+     * @param arrays gives the array to copy them to, of at least that length
+     */
+    public static Block read(Hash cluster, WireReader in, IntFunction<byte[]> arrays) {
         int count = in.smallNumber();
         WireReader.require(count >= 1 && count <= MAX_ENTRIES, "bad number of entries in a block");
-        byte[] bytes = in.bytes();
-        return new BlockScanner(cluster, bytes, bytes.length, count).scan();
+        int length = in.skipBytes();
+        byte[] bytes = arrays.apply(length);
+        in.copy(in.position() - length, bytes, 0, length);
+        return BlockRows.scan(cluster, bytes, length, count);
+    }
+
+    /** Gives up its array for another use. Its numbers and hashes stay, and whatever needs its bytes throws. */
+    public byte[] takeBytes() {
+        byte[] taken = bytes;
+        bytes = TAKEN;
+        return taken;
     }
 
     public void write(WireWriter out) {
@@ -112,7 +104,7 @@ public final class Block {
     }
 
     public int size() {
-        return rows.length / WORDS;
+        return hashes.length / MerkleTree.WORDS;
     }
 
     public int encodedBytes() {
@@ -198,7 +190,33 @@ public final class Block {
     }
 
     public Id128 tenantId(int entry) {
-        return new Id128(rows[entry * WORDS + TENANT], rows[entry * WORDS + TENANT + 1]);
+        return new Id128(tenantHigh(entry), tenantLow(entry));
+    }
+
+    public long tenantHigh(int entry) {
+        return rows[entry * WORDS + TENANT];
+    }
+
+    public long tenantLow(int entry) {
+        return rows[entry * WORDS + TENANT + 1];
+    }
+
+    /** Where the tenant's name begins in {@link #bytes}, as UTF-8. */
+    public int tenantAt(int entry) {
+        return BodyLayout.textAt(bytes, (int) rows[entry * WORDS + TENANT_NAME_AT]);
+    }
+
+    public int tenantEnd(int entry) {
+        return (int) rows[entry * WORDS + TENANT_END];
+    }
+
+    /** The least {@link BodyLayout#occurredMillis} of the entry's events. */
+    public long earliestMillis(int entry) {
+        return rows[entry * WORDS + EARLIEST];
+    }
+
+    public long latestMillis(int entry) {
+        return rows[entry * WORDS + LATEST];
     }
 
     public String tenant(int entry) {
@@ -211,6 +229,25 @@ public final class Block {
 
     public Id128 streamKey(int entry, int section) {
         return sections.streamKey(firstSection(entry) + section);
+    }
+
+    /** Copies the two words of {@link #streamKey}. */
+    public void copyStreamKey(int entry, int section, long[] to, int at) {
+        sections.copyStreamKey(firstSection(entry) + section, to, at);
+    }
+
+    /** Where the stream's name begins in {@link #bytes}, as UTF-8. */
+    public int streamAt(int entry, int section) {
+        return BodyLayout.textAt(bytes, sections.streamAt(firstSection(entry) + section));
+    }
+
+    public int streamEnd(int entry, int section) {
+        return sections.streamEnd(firstSection(entry) + section);
+    }
+
+    /** As {@link BodyLayout#dataBytes}. */
+    public int dataBytes(int entry, int section) {
+        return sections.dataBytes(firstSection(entry) + section);
     }
 
     public long firstVersion(int entry, int section) {
@@ -239,7 +276,7 @@ public final class Block {
 
     /** Decodes an entry, and hashes it again. */
     public Entry entry(int entry) {
-        return Entry.read(cluster, new WireReader(ByteBuffer.wrap(bytes, start(entry), end(entry) - start(entry))));
+        return Entry.read(cluster, new WireReader(bytes, start(entry), end(entry)));
     }
 
     @Override

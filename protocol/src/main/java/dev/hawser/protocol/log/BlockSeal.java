@@ -18,10 +18,7 @@ public record BlockSeal(long[] leaves, Seal onRoot) {
     }
 
     public void write(WireWriter out) {
-        out.number(leaves.length / MerkleTree.WORDS);
-        for (long word : leaves) {
-            out.i64(word);
-        }
+        out.number(leaves.length / MerkleTree.WORDS).words(leaves, 0, leaves.length);
         onRoot.write(out);
     }
 

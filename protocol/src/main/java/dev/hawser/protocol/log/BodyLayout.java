@@ -9,7 +9,6 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.EventEncoding;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +40,8 @@ public final class BodyLayout {
 
     private BatchFormat format = BatchFormat.V2;
     private long timeMillis;
-    private Id128 tenantId = Id128.ZERO;
+    private long tenantHigh;
+    private long tenantLow;
     private int tenantAt;
     private int tenantEnd;
     private int end;
@@ -61,16 +61,17 @@ public final class BodyLayout {
 
     /** Passes over a body that came from elsewhere, from just after its kind. */
     public void read(int kind, WireReader in) {
-        readFromTenant(kind, kind == Sections.KIND ? 0 : in.number(), in.number(), in);
+        read(kind, in, false);
     }
 
-    /** The same from the tenant's id on. {@code firstVersion} is that of a plain append; sections have their own. */
-    public void readFromTenant(int kind, long firstVersion, long time, WireReader in) {
+    /** A body that this process has encoded is {@code own}. Its counts and versions are left for its receivers to judge. */
+    void read(int kind, WireReader in, boolean own) {
         boolean plain = kind != Sections.KIND;
-        begin(plain ? BatchFormat.ofKind(kind) : BatchFormat.V2, time, in);
+        long firstVersion = plain ? in.number() : 0;
+        begin(plain ? BatchFormat.ofKind(kind) : BatchFormat.V2, in.number(), in);
         atomic = plain || in.bool();
         int count = plain ? 1 : in.smallNumber();
-        WireReader.require(plain || (count >= 2 && count <= Limits.APPEND_STREAMS), "bad number of sections");
+        WireReader.require(own || plain || (count >= 2 && count <= Limits.APPEND_STREAMS), "bad number of sections");
         if (count * SECTION_WORDS > words.length) {
             words = new long[count * SECTION_WORDS];
         }
@@ -78,8 +79,8 @@ public final class BodyLayout {
         while (sections < count) {
             long version = plain ? firstVersion : in.i64();
             int size = readSectionHeader(version, in);
-            WireReader.require(size >= 1 && size <= Limits.APPEND_EVENTS - events, "bad number of events");
-            WireReader.require(version >= 1 && version <= WireReader.MAX_NUMBER - size, "bad version");
+            WireReader.require(own || (size >= 1 && size <= Limits.APPEND_EVENTS - events), "bad number of events");
+            WireReader.require(own || (version >= 1 && version <= WireReader.MAX_NUMBER - size), "bad version");
             readEvents(size, in);
         }
     }
@@ -100,7 +101,8 @@ public final class BodyLayout {
         sections = 0;
         events = 0;
         tenantAt = in.position();
-        tenantId = Id128.read(in);
+        tenantHigh = in.i64();
+        tenantLow = in.i64();
         in.skipString();
         tenantEnd = in.position();
     }
@@ -163,12 +165,24 @@ public final class BodyLayout {
     }
 
     public Id128 tenantId() {
-        return tenantId;
+        return new Id128(tenantHigh, tenantLow);
+    }
+
+    long tenantHigh() {
+        return tenantHigh;
+    }
+
+    long tenantLow() {
+        return tenantLow;
     }
 
     /** Where the tenant's name is, with its length. */
     int tenantNameAt() {
         return tenantAt + 2 * Long.BYTES;
+    }
+
+    int tenantEnd() {
+        return tenantEnd;
     }
 
     public String tenant(byte[] bytes) {
@@ -216,16 +230,16 @@ public final class BodyLayout {
         return word(section, STREAM);
     }
 
-    /** Where the name's own bytes begin. */
-    public int streamTextAt(byte[] bytes, int section) {
-        int at = streamAt(section);
+    /** Where the bytes begin of the string whose length is at this offset. */
+    static int textAt(byte[] bytes, int lengthAt) {
+        int at = lengthAt;
         while (bytes[at] < 0) {
             at++;
         }
         return at + 1;
     }
 
-    public int streamEnd(int section) {
+    int streamEnd(int section) {
         return word(section, STREAM_END);
     }
 
@@ -244,58 +258,78 @@ public final class BodyLayout {
     }
 
     public Id128 streamKey(byte[] bytes, int section) {
+        return key(streamKey(Sha256.local(), bytes, section));
+    }
+
+    Sha256 streamKey(Sha256 sha, byte[] bytes, int section) {
         int at = streamAt(section);
-        return finishKey(beginStreamKey(tenantId).raw(bytes, at, word(section, STREAM_END) - at));
+        return sha.finish(
+                beginKey(sha, Domain.STREAM_KEY, tenantHigh, tenantLow).raw(bytes, at, streamEnd(section) - at));
     }
 
     public Id128 eventKey(byte[] bytes, Id128 streamKey, int event) {
-        int idAt = marks[event * MARKS + ID];
-        return finishKey(beginEventKey(streamKey).raw(bytes, idAt, marks[event * MARKS + ID_END] - idAt));
+        return key(eventKey(Sha256.local(), bytes, streamKey.high(), streamKey.low(), event));
     }
 
-    static WireWriter beginStreamKey(Id128 tenantId) {
-        return tenantId.write(Domain.STREAM_KEY.begin());
+    Sha256 eventKey(Sha256 sha, byte[] bytes, long streamHigh, long streamLow, int event) {
+        int at = marks[event * MARKS + ID];
+        int length = marks[event * MARKS + ID_END] - at;
+        return sha.finish(beginKey(sha, Domain.EVENT_KEY, streamHigh, streamLow).raw(bytes, at, length));
     }
 
-    static WireWriter beginEventKey(Id128 streamKey) {
-        return streamKey.write(Domain.EVENT_KEY.begin());
+    /** The index key of a stream under its tenant's id, or of an event's id under its stream's key. */
+    static Id128 key(Domain domain, Id128 parent, String name) {
+        Sha256 sha = Sha256.local();
+        return key(sha.finish(beginKey(sha, domain, parent.high(), parent.low()).string(name)));
     }
 
     /**
-     * A tenant learns its id from its proofs, so this must resist collisions with no secret in it. A faster keyed hash
+     * A tenant learns its id from its proofs, so a key must resist collisions with no secret in it. A faster keyed hash
      * would need a secret of the cluster's, and gains little: see journal/format-2.md.
      */
-    static Id128 finishKey(WireWriter begunAndNamed) {
-        return Id128.of(Sha256.of(begunAndNamed));
+    private static WireWriter beginKey(Sha256 sha, Domain domain, long parentHigh, long parentLow) {
+        return domain.begin(sha).i64(parentHigh).i64(parentLow);
+    }
+
+    private static Id128 key(Sha256 finished) {
+        return new Id128(finished.word(0), finished.word(1));
     }
 
     Hash eventDigest(byte[] bytes, int event) {
+        return eventDigest(Sha256.local(), bytes, event).hash();
+    }
+
+    private Sha256 eventDigest(Sha256 sha, byte[] bytes, int event) {
         int mark = event * MARKS;
-        return format.eventDigest(bytes, marks[mark + SALT], marks[mark + ID], marks[mark + END]);
+        return format.eventDigest(sha, bytes, marks[mark + SALT], marks[mark + ID], marks[mark + END]);
     }
 
     /** As {@link Body#digest()}. */
     public Hash digest(byte[] bytes) {
+        return digest(Sha256.local(), bytes).hash();
+    }
+
+    Sha256 digest(Sha256 sha, byte[] bytes) {
         digests.reset();
         for (int event = 0; event < events; event++) {
-            eventDigest(bytes, event).write(digests);
+            eventDigest(sha, bytes, event).write(digests);
         }
         if (sections == 1) {
-            return sectionDigest(bytes, 0);
+            return sectionDigest(sha, bytes, 0);
         }
         for (int section = 0; section < sections; section++) {
-            sectionDigest(bytes, section).write(digests);
+            sectionDigest(sha, bytes, section).write(digests);
         }
-        return Sha256.of(Sections.beginDigest(atomic, sections), digests.array(), events * Hash.BYTES,
+        return sha.finish(Sections.beginDigest(atomic, sections), digests.array(), events * Hash.BYTES,
                 sections * Hash.BYTES);
     }
 
-    private Hash sectionDigest(byte[] bytes, int section) {
+    private Sha256 sectionDigest(Sha256 sha, byte[] bytes, int section) {
         int at = streamAt(section);
         int first = firstEvent(section);
-        WireWriter header = format.beginDigest(firstVersion(section), timeMillis)
-                .raw(bytes, tenantAt, tenantEnd - tenantAt).raw(bytes, at, headerEnd(section) - at);
-        return Sha256.of(header, digests.array(), first * Hash.BYTES, (endEvent(section) - first) * Hash.BYTES);
+        return sha.finish(format.beginDigest(sha, firstVersion(section), timeMillis)
+                .raw(bytes, tenantAt, tenantEnd - tenantAt).raw(bytes, at, headerEnd(section) - at)
+                .raw(digests.array(), first * Hash.BYTES, (endEvent(section) - first) * Hash.BYTES));
     }
 
     /** Copies the body out of the reader that has just passed over it. */
@@ -352,6 +386,6 @@ public final class BodyLayout {
     }
 
     static WireReader readerAt(byte[] bytes, int at) {
-        return new WireReader(ByteBuffer.wrap(bytes).position(at));
+        return new WireReader(bytes, at, bytes.length);
     }
 }

@@ -6,7 +6,6 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -23,7 +22,7 @@ public final class EntryView {
     /** Throws {@link dev.hawser.wire.MalformedException} unless the first {@code length} bytes begin with an entry. */
     public EntryView(Hash cluster, byte[] bytes, int length) {
         this.bytes = bytes;
-        WireReader in = new WireReader(ByteBuffer.wrap(bytes, 0, length));
+        WireReader in = new WireReader(bytes, 0, length);
         int shard = Shards.read(in);
         long term = in.number();
         long index = in.number();

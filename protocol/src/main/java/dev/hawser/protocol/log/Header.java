@@ -16,7 +16,11 @@ import dev.hawser.wire.WireWriter;
  */
 public record Header(int shard, long term, long index, Hash previous, Hash ownerTag, Hash bodyDigest) {
     public static Hash ownerTag(Id128 tenantId, long index) {
-        return Sha256.of(tenantId.write(Domain.OWNER.begin()).number(index));
+        return ownerTag(Sha256.local(), tenantId.high(), tenantId.low(), index).hash();
+    }
+
+    static Sha256 ownerTag(Sha256 sha, long tenantHigh, long tenantLow, long index) {
+        return sha.finish(Domain.OWNER.begin(sha).i64(tenantHigh).i64(tenantLow).number(index));
     }
 
     public LogPosition position(Hash cluster) {

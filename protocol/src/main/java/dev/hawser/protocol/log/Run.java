@@ -149,14 +149,14 @@ public final class Run implements Stretch {
             bounds[2 * entry] = Entry.writeLink(shard, term, firstIndex + entry, previous[entry], encodings).size();
             bounds[2 * entry + 1] = encodings.raw(in, lengths[entry]).size();
         }
-        return checked(cluster, new BlockScanner(cluster, encodings.array(), encodings.size(), count).scan(), bounds,
+        return checked(cluster, BlockRows.scan(cluster, encodings.array(), encodings.size(), count), bounds,
                 seal);
     }
 
     /** With what hashing them finds. Their root means nothing. */
     public Block entries() {
         if (entries == null) {
-            entries = new BlockScanner(cluster, bytes, bounds[bounds.length - 1], size()).scan();
+            entries = BlockRows.scan(cluster, bytes, bounds[bounds.length - 1], size());
         }
         return entries;
     }

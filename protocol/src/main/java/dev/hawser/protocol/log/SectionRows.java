@@ -9,7 +9,9 @@ final class SectionRows {
     private static final int FIRST_VERSION = 1;
     private static final int END_EVENT = 2;
     private static final int STREAM_KEY = 3;
-    private static final int WORDS = 5;
+    private static final int STREAM_END = 5;
+    private static final int DATA_BYTES = 6;
+    private static final int WORDS = 7;
 
     private long[] rows;
     /** Two words for each event. */
@@ -23,25 +25,27 @@ final class SectionRows {
     }
 
     /** Its events must be added next. */
-    void add(int streamAt, long firstVersion, Id128 streamKey) {
+    void add(BodyLayout layout, int section, long keyHigh, long keyLow) {
         int row = size++ * WORDS;
         if (row == rows.length) {
             rows = Arrays.copyOf(rows, 2 * row);
         }
-        rows[row + STREAM_AT] = streamAt;
-        rows[row + FIRST_VERSION] = firstVersion;
+        rows[row + STREAM_AT] = layout.streamAt(section);
+        rows[row + STREAM_END] = layout.streamEnd(section);
+        rows[row + DATA_BYTES] = layout.dataBytes(section);
+        rows[row + FIRST_VERSION] = layout.firstVersion(section);
         rows[row + END_EVENT] = events;
-        rows[row + STREAM_KEY] = streamKey.high();
-        rows[row + STREAM_KEY + 1] = streamKey.low();
+        rows[row + STREAM_KEY] = keyHigh;
+        rows[row + STREAM_KEY + 1] = keyLow;
     }
 
-    void addEvent(Id128 key) {
+    void addEvent(long keyHigh, long keyLow) {
         int at = 2 * events++;
         if (at == eventKeys.length) {
             eventKeys = Arrays.copyOf(eventKeys, 2 * at);
         }
-        eventKeys[at] = key.high();
-        eventKeys[at + 1] = key.low();
+        eventKeys[at] = keyHigh;
+        eventKeys[at + 1] = keyLow;
         rows[(size - 1) * WORDS + END_EVENT] = events;
     }
 
@@ -51,6 +55,19 @@ final class SectionRows {
 
     int streamAt(int section) {
         return (int) rows[section * WORDS + STREAM_AT];
+    }
+
+    int streamEnd(int section) {
+        return (int) rows[section * WORDS + STREAM_END];
+    }
+
+    int dataBytes(int section) {
+        return (int) rows[section * WORDS + DATA_BYTES];
+    }
+
+    void copyStreamKey(int section, long[] to, int at) {
+        to[at] = rows[section * WORDS + STREAM_KEY];
+        to[at + 1] = rows[section * WORDS + STREAM_KEY + 1];
     }
 
     long firstVersion(int section) {

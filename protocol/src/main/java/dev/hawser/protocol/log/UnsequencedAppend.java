@@ -130,11 +130,11 @@ public final class UnsequencedAppend {
 
     /** A stream's key in the index. */
     public static Id128 streamKey(Id128 tenantId, String stream) {
-        return BodyLayout.finishKey(BodyLayout.beginStreamKey(tenantId).string(stream));
+        return BodyLayout.key(Domain.STREAM_KEY, tenantId, stream);
     }
 
     public static Id128 eventKey(Id128 streamKey, String eventId) {
-        return BodyLayout.finishKey(BodyLayout.beginEventKey(streamKey).string(eventId));
+        return BodyLayout.key(Domain.EVENT_KEY, streamKey, eventId);
     }
 
     public BatchFormat format() {

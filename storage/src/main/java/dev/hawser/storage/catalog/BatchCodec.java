@@ -16,7 +16,6 @@ import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -99,15 +98,14 @@ public final class BatchCodec {
     }
 
     public static Decoded decode(Hash cluster, LogRecord record) {
-        ByteBuffer body = record.body();
-        WireReader in = new WireReader(body);
+        WireReader in = new WireReader(record.body());
         int count = in.smallNumber();
         List<Entry> entries = new ArrayList<>(count);
         int[] offsets = new int[count + 1];
-        offsets[0] = LogRecord.HEADER_BYTES + body.position();
+        offsets[0] = LogRecord.HEADER_BYTES + in.position();
         for (int i = 0; i < count; i++) {
             entries.add(Entry.read(cluster, in));
-            offsets[i + 1] = LogRecord.HEADER_BYTES + body.position();
+            offsets[i + 1] = LogRecord.HEADER_BYTES + in.position();
         }
         return new Decoded(entries, offsets,
                 record.kind() == LogRecord.Kind.ENTRY ? null : readSeal(record, offsets[count]));

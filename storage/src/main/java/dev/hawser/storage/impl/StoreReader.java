@@ -26,7 +26,6 @@ import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.Scratch;
 import dev.hawser.wire.WireReader;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -162,7 +161,7 @@ final class StoreReader {
     Entry entry(int shard, long number) {
         return this.<Entry>readPart(shard, number,
                 (location, bytes) -> checked(location, Entry::position, () -> Entry.read(catalog.cluster,
-                        new WireReader(ByteBuffer.wrap(bytes, 0, location.length())))));
+                        new WireReader(bytes, 0, location.length()))));
     }
 
     @Nullable

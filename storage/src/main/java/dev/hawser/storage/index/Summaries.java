@@ -2,9 +2,7 @@ package dev.hawser.storage.index;
 
 import dev.hawser.api.Limits;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.BodyLayout;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +27,6 @@ public final class Summaries {
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
     private static final byte[] RESERVED = Limits.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
 
-    private final BodyLayout layout = new BodyLayout();
     private long[] words = new long[32];
     private int size;
 
@@ -50,27 +47,29 @@ public final class Summaries {
 
     /** Adds an entry that is stored at this {@link Location}, and returns where its summary starts. */
     public int add(Block block, int entry, long address, int offset, int length) {
-        block.lay(entry, layout);
         int at = extend(SECTIONS);
         System.arraycopy(block.hashes(), entry * Location.HASH_WORDS, words, at, Location.HASH_WORDS);
-        Location.writeAfterHash(words, at, block.term(entry), layout.tenantId().high(), address, offset, length);
-        words[at + TENANT_LOW] = layout.tenantId().low();
-        addTimes(block.bytes(), at);
+        Location.writeAfterHash(words, at, block.term(entry), block.tenantHigh(entry), address, offset, length);
+        words[at + TENANT_LOW] = block.tenantLow(entry);
+        words[at + TIMES] = block.earliestMillis(entry);
+        words[at + TIMES + 1] = block.latestMillis(entry);
+        int sections = block.sections(entry);
         long usage = 0;
-        for (int section = 0; section < layout.sections(); section++) {
+        for (int section = 0; section < sections; section++) {
             int events = block.events(entry, section);
             int to = extend(SECTION_WORDS + 2 * events);
-            Id128 stream = block.streamKey(entry, section);
-            words[to] = stream.high();
-            words[to + 1] = stream.low();
-            words[to + 2] = layout.firstVersion(section);
+            block.copyStreamKey(entry, section, words, to);
+            words[to + 2] = block.firstVersion(entry, section);
             words[to + 3] = events;
             block.copyEventKeys(entry, section, words, to + SECTION_WORDS);
-            usage += isReserved(block.bytes(), section) ? 0 : TenantRows.usage(events, layout.dataBytes(section));
+            usage += isReserved(block, entry, section) ? 0 : TenantRows.usage(events, block.dataBytes(entry, section));
         }
-        long nameRows = addNames(block.bytes());
+        long nameRows = 0;
+        for (int section = 0; section < sections; section++) {
+            nameRows += block.firstVersion(entry, section) == 1 ? addName(block, entry, section) : 0;
+        }
         words[at + TIMES + 2] = usage;
-        words[at + COUNTS] = (nameRows << COUNT_BITS | layout.events()) << COUNT_BITS | layout.sections();
+        words[at + COUNTS] = (nameRows << COUNT_BITS | block.events(entry)) << COUNT_BITS | sections;
         return at;
     }
 
@@ -84,35 +83,22 @@ public final class Summaries {
         return at;
     }
 
-    private void addTimes(byte[] bytes, int at) {
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (int event = 0; event < layout.events(); event++) {
-            long millis = layout.occurredMillis(bytes, event);
-            least = Math.min(least, millis);
-            greatest = Math.max(greatest, millis);
-        }
-        words[at + TIMES] = least;
-        words[at + TIMES + 1] = greatest;
-    }
-
-    private boolean isReserved(byte[] bytes, int section) {
-        int from = layout.streamTextAt(bytes, section);
+    private static boolean isReserved(Block block, int entry, int section) {
+        byte[] bytes = block.bytes();
+        int from = block.streamAt(entry, section);
         return bytes[from] == RESERVED[0]
-                && Arrays.equals(bytes, from, Math.min(from + RESERVED.length, layout.streamEnd(section)),
+                && Arrays.equals(bytes, from, Math.min(from + RESERVED.length, block.streamEnd(entry, section)),
                         RESERVED, 0, RESERVED.length);
     }
 
-    private int addNames(byte[] bytes) {
-        int before = size;
-        for (int section = 0; section < layout.sections(); section++) {
-            if (layout.firstVersion(section) == 1) {
-                int from = layout.streamTextAt(bytes, section);
-                int to = extend(NameRows.count(layout.streamEnd(section) - from) * NameRows.WORDS);
-                NameRows.write(layout.tenantId(), bytes, from, layout.streamEnd(section), words, to);
-            }
-        }
-        return (size - before) / NameRows.WORDS;
+    /** Returns the number of its rows. */
+    private int addName(Block block, int entry, int section) {
+        int from = block.streamAt(entry, section);
+        int end = block.streamEnd(entry, section);
+        int rows = NameRows.count(end - from);
+        int to = extend(rows * NameRows.WORDS);
+        NameRows.write(block.tenantId(entry), block.bytes(), from, end, words, to);
+        return rows;
     }
 
     private int extend(int count) {

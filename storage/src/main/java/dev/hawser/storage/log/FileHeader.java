@@ -4,7 +4,6 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.wire.Formats;
-import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -57,7 +56,8 @@ record FileHeader(FolderIdentity identity, long fileBytes, long end, int records
         if (format < 1 || format > NEWEST_FORMAT) {
             throw new IOException("the data folder " + disk + " " + Formats.unreadable("" + format, NEWEST_FORMAT));
         }
-        FolderIdentity identity = new FolderIdentity(Hash.read(new WireReader(in)), in.getInt(), in.getLong());
+        Hash cluster = new Hash(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        FolderIdentity identity = new FolderIdentity(cluster, in.getInt(), in.getLong());
         return new FileHeader(identity, in.getLong(), in.getLong(), in.getInt(), format);
     }
 }

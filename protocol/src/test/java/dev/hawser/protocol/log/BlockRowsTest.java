@@ -25,7 +25,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 /** The scanner is a second reader of entries. Wherever it differed from the first, replicas could disagree. */
-class BlockScannerTest {
+class BlockRowsTest {
     private static final Hash CLUSTER = new Hash(1, 2, 3, 4);
     private static final List<String> NAMES = List.of("", "a", "tenant", "\u00e9t\u00e9", "\ud83d\udea2",
             "x".repeat(130));
@@ -40,6 +40,9 @@ class BlockScannerTest {
         byte[] bytes = encode(entries);
         if (agree(bytes, entries.size())) {
             assertDescribes(entries, Block.of(CLUSTER, entries));
+            OpenBlock open = new OpenBlock(CLUSTER);
+            assertDescribes(entries, fill(open, entries));
+            assertDescribes(entries.subList(0, 1), fill(open, entries.subList(0, 1)));
         }
         assertFalse(agree(bytes, entries.size() + 1));
         assertFalse(agree(bytes, entries.size() - 1));
@@ -84,6 +87,28 @@ class BlockScannerTest {
         assertFalse(agree(encode(List.of(plain(Limits.APPEND_EVENTS + 1))), 1));
         assertTrue(agree(encode(Collections.nCopies(Block.MAX_ENTRIES, plain(1))), Block.MAX_ENTRIES));
         assertFalse(agree(encode(Collections.nCopies(Block.MAX_ENTRIES + 1, plain(1))), Block.MAX_ENTRIES + 1));
+    }
+
+    @Example
+    void anOpenBlockStopsAtItsLimits() {
+        OpenBlock open = new OpenBlock(CLUSTER);
+        EventsBody heavy = (EventsBody) plain(Limits.APPEND_EVENTS).body();
+        for (EventsBody body : List.of((EventsBody) plain(1).body(), heavy)) {
+            while (open.hasRoomFor(body)) {
+                open.add(0, 1, 1, new long[MerkleTree.WORDS], 0, body);
+            }
+            assertEquals(body.equals(heavy) ? 2 : Block.MAX_ENTRIES, open.close().size());
+        }
+    }
+
+    private static Block fill(OpenBlock open, List<Entry> entries) {
+        long[] previous = new long[1 + MerkleTree.WORDS];
+        for (Entry entry : entries) {
+            entry.header().previous().copyTo(previous, 1);
+            int place = open.add(entry.shard(), entry.term(), entry.index(), previous, 1, (EventsBody) entry.body());
+            assertEquals(entry.hash(), Hash.at(open.hashes(), place * MerkleTree.WORDS));
+        }
+        return open.close();
     }
 
     /** Returns whether both take the bytes. */
@@ -139,8 +164,15 @@ class BlockScannerTest {
                 List.of(batch.firstVersion(), append.tenantId(), append.streamKey(), append.tenant(), append.stream()),
                 List.of(block.firstVersion(entry, section), block.tenantId(entry), block.streamKey(entry, section),
                         block.tenant(entry), block.stream(entry, section)));
+        assertEquals(List.of(append.tenant(), append.stream()),
+                List.of(text(block, block.tenantAt(entry), block.tenantEnd(entry)),
+                        text(block, block.streamAt(entry, section), block.streamEnd(entry, section))));
         assertEquals(append.eventKeys(), IntStream.range(0, keys.length / 2)
                 .mapToObj(event -> new Id128(keys[2 * event], keys[2 * event + 1])).toList());
+    }
+
+    private static String text(Block block, int from, int to) {
+        return WireReader.utf8(Arrays.copyOfRange(block.bytes(), from, to));
     }
 
     private static Entry sectioned(int sections, int eventsEach) {
