@@ -106,8 +106,9 @@ test('data comes back unchanged from reads, pages and live feeds', async (t) => 
   );
   assert.equal(read.at(-1).dataJson, exact);
   assert.deepEqual([read[0].stream, read[0].id, read[0].metadata], [stream, '"0', { n: 2n ** 65n }]);
-  assert.deepEqual((await feed.page({ cursor })).events, read);
-  assert.deepEqual(followed, read);
+  const fed = read.map((each) => ({ ...each, endsAppend: each === read.at(-1) }));
+  assert.deepEqual((await feed.page({ cursor })).events, fed);
+  assert.deepEqual(followed, fed);
 });
 
 test('appends that are not awaited keep their order, and each gets its own result', async (t) => {
@@ -288,8 +289,10 @@ test('a feed keeps to its prefix and times, and says where each append ends', as
   const shop = await open(t);
   const marks = (events) => events.map(({ id, endsAppend }) => id + (endsAppend ? '.' : '')).join(' ');
   const large = (id) => ({ id, data: 'x'.repeat(100_000) });
+  const used = await shop.usage();
   await shop.append('narrow/1', [event('a'), event('b')]);
   const { token } = await shop.append('wide', event('c'));
+  assert.equal((await shop.usage()).eventsAppended, used.eventsAppended + 3);
   const filter = { prefix: 'narrow/', since: new Date(0), until: '9999-01-01T00:00:00+01:00', token };
   const page = await shop.feed(filter).page({ limit: 1 });
   assert.equal(marks(page.events), 'a');

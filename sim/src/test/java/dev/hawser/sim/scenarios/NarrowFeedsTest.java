@@ -20,6 +20,8 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,6 +66,36 @@ class NarrowFeedsTest {
             s.assume(s.world.history.version(Stage.TENANT, "old", trimmed) == 5);
             assertEquals(2, page(s, cold, feed(s, "new", "", 0, 0)).events().size());
             assertEquals(2, page(s, cold, feed(s, "old", "", trimmed, 0)).events().size());
+        });
+    }
+
+    @Test
+    void aPeriodIsReadWithoutTheRestOfTheLog() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            for (int first = 0; first < 3500; first += 20) {
+                IntStream.range(first, first + 20).mapToObj(i -> s.send(s.a, timed(s, Instant.ofEpochMilli(i))))
+                        .toList().forEach(s::await);
+            }
+            s.settle();
+            long before = viewed(s.b);
+            assertEquals(100,
+                    page(s, s.b, period(s, Instant.ofEpochMilli(1500), Instant.ofEpochMilli(1600))).events().size());
+            assertTrue(viewed(s.b) - before <= 1024, viewed(s.b) - before + " entries were read");
+        });
+    }
+
+    /** The first and last events each give a stretch its least or its greatest time. */
+    @Test
+    void aPeriodOfOneNanosecondFindsItsEventOnEitherSideOfATrim() {
+        Archiving.play(s -> {
+            List<Instant> times = IntStream.range(0, 4).mapToObj(i -> Instant.ofEpochSecond(i - 2, 500_000)).toList();
+            times.subList(0, 2).forEach(time -> Archiving.commit(s, timed(s, time)));
+            Archiving.trimAll(s, 0);
+            times.subList(2, 4).forEach(time -> Archiving.commit(s, timed(s, time)));
+            for (Instant time : times.reversed()) {
+                assertEquals(1,
+                        page(s, Archiving.members(s).getFirst(), period(s, time, time.plusNanos(1))).events().size());
+            }
         });
     }
 
@@ -139,6 +171,16 @@ class NarrowFeedsTest {
     private Request.Append append(Stage s, String stream) {
         return new Request.Append(s.key, Stage.TENANT, stream, Request.Append.ANY_VERSION,
                 List.of(Event.json("n" + ++ids, "", "1")));
+    }
+
+    private Request.Append timed(Stage s, Instant time) {
+        return new Request.Append(s.key, Stage.TENANT, "t" + ++ids, Request.Append.ANY_VERSION,
+                List.of(Event.json("n", "", "1").withOccurredAt(time)));
+    }
+
+    private static Request.Feed period(Stage s, Instant since, Instant until) {
+        return new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 1000, 0, Anchor.START,
+                new FeedFilter("", since, until), null);
     }
 
     private static Request.Feed feed(Stage s, String stream, String prefix, long after, int waitMillis) {
