@@ -148,9 +148,10 @@ public sealed interface Request {
      * @param seen the last entry that the reader has seen. A log that does not hold it is another history: the request
      *     is refused.
      * @param token a commit token of this shard, whose entry the log must hold
+     * @param mostBytes unless it is 0, the page ends before the entry that would take it past about this size
      */
     record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
-            int waitMillis, Anchor seen, FeedFilter filter, @Nullable String token) implements Request {
+            int waitMillis, Anchor seen, FeedFilter filter, @Nullable String token, int mostBytes) implements Request {
         /** A wait that finds nothing proves that there was nothing until this long before its end. */
         public static final int PROOF_AGE_MILLIS = 1000;
 
@@ -165,20 +166,25 @@ public sealed interface Request {
             this(key, tenant, stream, shard, after, limit, waitMillis, seen, FeedFilter.NONE, null);
         }
 
+        public Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
+                int waitMillis, Anchor seen, FeedFilter filter, @Nullable String token) {
+            this(key, tenant, stream, shard, after, limit, waitMillis, seen, filter, token, 0);
+        }
+
         public Feed withLimit(int events) {
-            return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen, filter, token);
+            return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen, filter, token, mostBytes);
         }
 
         @Override
         public void write(WireWriter out, String shown) {
             // Nodes of earlier releases know only the plain kind.
-            boolean plain = filter.isEmpty() && token == null;
+            boolean plain = filter.isEmpty() && token == null && mostBytes == 0;
             out.u8(plain ? 2 : 20).string(shown).optional(tenant, (text, to) -> to.string(text))
                     .optional(stream, (text, to) -> to.string(text))
                     .number(shard).number(after).number(limit).number(waitMillis);
             seen.write(out);
             if (!plain) {
-                filter.write(out).optional(token, (text, to) -> to.string(text));
+                filter.write(out).optional(token, (text, to) -> to.string(text)).number(mostBytes);
             }
             Anchor.writeHistory(seen.history(), out);
         }
@@ -188,9 +194,11 @@ public sealed interface Request {
                     in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(), Anchor.read(in));
             FeedFilter filter = plain ? FeedFilter.NONE : FeedFilter.read(in);
             String token = plain ? null : in.optional(WireReader::string);
-            WireReader.require(plain || !filter.isEmpty() || token != null, "a plain feed has its own kind");
+            int mostBytes = plain ? 0 : in.smallNumber();
+            WireReader.require(plain || !filter.isEmpty() || token != null || mostBytes != 0,
+                    "a plain feed has its own kind");
             return new Feed(feed.key, feed.tenant, feed.stream, feed.shard, feed.after, feed.limit, feed.waitMillis,
-                    feed.seen.in(Anchor.readHistory(in)), filter, token);
+                    feed.seen.in(Anchor.readHistory(in)), filter, token, mostBytes);
         }
     }
 

@@ -56,7 +56,8 @@ final class Checks {
             problem = either(either(name("tenant name", feed.tenant()), name("stream name", feed.stream())),
                     either(either(number("shard", feed.shard()), number("position", feed.after())),
                             either(number("limit", feed.limit()), number("wait", feed.waitMillis()))));
-            problem = either(problem, either(feed.filter().problem(), name("token", feed.token())));
+            problem = either(problem, either(feed.filter().problem(),
+                    either(name("token", feed.token()), number("size", feed.mostBytes()))));
         } else if (request instanceof Request.Streams streams) {
             problem = either(either(name("tenant name", streams.tenant()), number("shard", streams.shard())),
                     Limits.listingProblem(streams.prefix(), streams.after(), streams.limit()));

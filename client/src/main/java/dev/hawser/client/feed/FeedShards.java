@@ -22,17 +22,17 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
 
     /** A page whose anchors have the hash of this entry, if it is committed. It claims to have seen nothing. */
     CompletableFuture<Reply> askAnchor(int slot, long index) {
-        return send(slot, index, 0, 0, Anchor.START);
+        return send(slot, index, 0, 0, Anchor.START, 0);
     }
 
     /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
-        return send(from.slot(), from.after(), limit, waitMillis, from.seen());
+        return send(from.slot(), from.after(), limit, waitMillis, from.seen(), 0);
     }
 
     /** As {@link #ask}, for a reader: a {@link Slice} whose events have room, or a refusal. */
-    CompletableFuture<Fetched> fetch(Cursor.Place from, int limit, int waitMillis) {
-        return digest(from, limit, waitMillis, slice -> {
+    CompletableFuture<Fetched> fetch(Cursor.Place from, int limit, int waitMillis, int mostBytes) {
+        return digest(from, send(from.slot(), from.after(), limit, waitMillis, from.seen(), mostBytes), slice -> {
             Reply.Failure noRoom = sender.hold(slice.events());
             return noRoom == null ? slice : new Fetched.Refused(noRoom);
         });
@@ -40,19 +40,19 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
 
     /** As {@link #ask}, for one who only counts: a {@link Tally} that misses nothing committed, or a refusal. */
     CompletableFuture<Fetched> count(Cursor.Place from, int limit) {
-        return digest(from, limit, 0, Tally::of);
+        return digest(from, ask(from, limit, 0), Tally::of);
     }
 
-    private CompletableFuture<Fetched> digest(Cursor.Place from, int limit, int waitMillis,
+    private CompletableFuture<Fetched> digest(Cursor.Place from, CompletableFuture<Reply> asked,
             Function<Slice, Fetched> keep) {
-        return ask(from, limit, waitMillis).thenApply(reply -> reply instanceof Reply.Failure failure
+        return asked.thenApply(reply -> reply instanceof Reply.Failure failure
                 ? new Fetched.Refused(failure)
                 : keep.apply(Slice.of(from, (Reply.FeedPage) reply, scope)));
     }
 
-    private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen) {
+    private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen, int mostBytes) {
         return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(slot), after,
-                limit, waitMillis, seen, scope.filter(), null))
+                limit, waitMillis, seen, scope.filter(), null, mostBytes))
                 .exceptionally(error -> Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
     }
 }

@@ -1,8 +1,11 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
@@ -29,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Follower implements AutoCloseable {
     private static final int RETRY_MILLIS = 250;
     private static final int FETCH_EVENTS = 500;
+    /** What all of a wide feed's watches together may bring, and each. They seldom do, since each ends at its first append. */
+    private static final long WATCHES_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+    private static final int WATCH_BYTES = 64 << 10;
+    private static final int MOST_BROUGHT_BYTES = FeedShards.WINDOW * Limits.PAGE_BYTES;
 
     private final FeedShards shards;
     private final Scheduler scheduler;
@@ -44,6 +51,9 @@ public final class Follower implements AutoCloseable {
     /** As it stood when events last began to be held. */
     private @Nullable Instant deliveredCurrentAt;
     private int fetching;
+    /** Of what is held, the pages that were fetched, and the memory of what watches have brought. */
+    private int heldPages;
+    private long broughtBytes;
     private final LinkWindow ahead = new LinkWindow();
     /** Whether the link has lately been too slow for whole pages, or for one of every shard at once. */
     private volatile boolean crowded;
@@ -153,6 +163,8 @@ public final class Follower implements AutoCloseable {
                 !closed && progress.stream().anyMatch(Progress::mayHaveMore));
         slices.forEach(slice -> delivered.moveTo(slice.end()));
         held.clear();
+        heldPages = 0;
+        broughtBytes = 0;
         filtered.clear();
         fetchDue();
         return batch;
@@ -164,27 +176,40 @@ public final class Follower implements AutoCloseable {
             due.add(slot);
             fetchDue();
         } else if (!stopped()) {
-            ask(slot, 0, Progress.POLL_MILLIS);
+            int bytes = mayBringEvents(slot) ? (int) Math.min(WATCH_BYTES, WATCHES_BYTES / shards.width()) : 0;
+            ask(slot, bytes == 0 ? 0 : FETCH_EVENTS, Progress.POLL_MILLIS, bytes);
         }
+    }
+
+    /**
+     * While the link and the reader keep up, a watch brings the few events that end it, which spares a round trip and a turn in the
+     * window. A place names its history only once every node knows such a request.
+     */
+    private boolean mayBringEvents(int slot) {
+        return ahead.allowed() == LinkWindow.MOST && broughtBytes < MOST_BROUGHT_BYTES
+                && !progress.get(slot).hasFailed()
+                && fetched.place(slot).history() != Anchor.UNKNOWN;
     }
 
     private void fetchDue() {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
         boolean narrow = narrow();
-        while (!stopped() && !due.isEmpty() && held.size() + (narrow ? 0 : fetching) < FeedShards.WINDOW
+        while (!stopped() && !due.isEmpty() && heldPages + (narrow ? 0 : fetching) < FeedShards.WINDOW
                 && (narrow || fetching < ahead.allowed())) {
             int slot = due.remove();
             fetching += narrow && late.add(slot) ? 0 : 1;
             ask(slot, crowded ? (int) ahead.scale(FETCH_EVENTS) : FETCH_EVENTS,
-                    narrow ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX);
+                    narrow ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX, 0);
         }
     }
 
-    private void ask(int slot, int limit, int waitMillis) {
+    private void ask(int slot, int limit, int waitMillis, int mostBytes) {
+        boolean isFetch = limit > 0 && mostBytes == 0;
         long askedAt = System.nanoTime();
-        CompletableFuture<Void> answer = shards.fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
+        CompletableFuture<Void> answer = shards
+                .fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis), mostBytes)
                 .thenAccept(reply -> {
-                    if (limit > 0) {
+                    if (isFetch || (limit > 0 && reply instanceof Fetched.Refused)) {
                         fetchEnded(askedAt, reply);
                     }
                     arrived.put(slot, reply);
@@ -195,7 +220,7 @@ public final class Follower implements AutoCloseable {
         if (waitMillis == FeedShards.ANY_PREFIX) {
             expect(slot, answer);
         }
-        CompletableFuture<Void> unused = answer.thenRunAsync(() -> receive(slot, limit > 0), scheduler);
+        CompletableFuture<Void> unused = answer.thenRunAsync(() -> receive(slot, isFetch), scheduler);
     }
 
     /** A page that ends the backlog may have waited for its events, so its time says nothing of the link. */
@@ -258,6 +283,8 @@ public final class Follower implements AutoCloseable {
         if (!slice.events().isEmpty()) {
             deliveredCurrentAt = currentAt();
             held.add(slice);
+            heldPages += wasFetch ? 1 : 0;
+            broughtBytes += wasFetch ? 0 : StoredEvent.memory(slice.events());
         } else if (held.isEmpty()) {
             delivered.moveTo(slice.end());
         }

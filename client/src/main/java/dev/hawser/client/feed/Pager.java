@@ -104,7 +104,7 @@ final class Pager {
         List<Integer> slots = current.stream().limit(wave).toList();
         return CompletableFuture
                 .allOf(IntStream.range(0, slots.size())
-                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0)
+                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0, 0)
                                 .thenAccept(reply -> arrive(rank, reply)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenComposeAsync(done -> {

@@ -47,6 +47,10 @@ final class Progress {
         failure = cause;
     }
 
+    boolean hasFailed() {
+        return failure != null;
+    }
+
     /** @param fetched false if the request asked only whether there are events */
     void answered(Slice page, boolean fetched) {
         asking = false;

@@ -33,6 +33,8 @@ final class FakeShards implements Feeds.Sender {
     volatile double flakiness;
     volatile int deadShard = -1;
     volatile boolean revoked;
+    /** Unknown, as before level 4, when a node may refuse a request with a size. */
+    volatile int history = Anchor.UNKNOWN;
     /** These never answer, as a shard without a majority does not until the client's deadline. */
     final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
@@ -100,7 +102,8 @@ final class FakeShards implements Feeds.Sender {
             reply.complete(Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked"));
             return;
         }
-        if (feed.shard() == deadShard || random.nextDouble() < flakiness / 4) {
+        if (feed.shard() == deadShard || (feed.mostBytes() != 0 && history == Anchor.UNKNOWN)
+                || random.nextDouble() < flakiness / 4) {
             reply.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "no leader"));
             return;
         }
@@ -126,7 +129,8 @@ final class FakeShards implements Feeds.Sender {
         }
         pagesServed.addAndGet(events.isEmpty() ? 0 : 1);
         reply.complete(new Reply.FeedPage(events, through, through < commit, LongStream
-                .rangeClosed(Math.min(feed.after(), through), through).mapToObj(index -> anchor(log, index)).toList()));
+                .rangeClosed(Math.min(feed.after(), through), through).mapToObj(index -> anchor(log, index)).toList(),
+                history));
     }
 
     /** Each entry is another object, so its identity can stand for its hash. */

@@ -164,6 +164,19 @@ class FeedsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {Anchor.UNKNOWN, Anchor.ORIGINAL})
+    void aWideFollowerThatKeepsUpNeedsOneRequestForAnAppendIfEveryNodeKnowsHow(int history) {
+        FakeShards shards = new FakeShards(20);
+        shards.history = history;
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            for (int i = 0; i < 1000; i++) {
+                assertEquals(shards.append("acme", "s", 1), follower.next(Duration.ofSeconds(30)).events());
+            }
+        }
+        assertEquals(history == Anchor.ORIGINAL ? 1 : 2, shards.asked.get() / 1000);
+    }
+
     @Test
     void aDeadShardIsReportedAndHoldsUpNoOther() {
         FakeShards shards = new FakeShards(12);

@@ -100,7 +100,12 @@ final class FeedPages {
                 if (events.size() >= feed.limit() || bytesRead >= Limits.PAGE_BYTES) {
                     break;
                 }
-                untilSearch = take(slot) && !search.isExact() ? NEIGHBOURS : 0;
+                EntryView entry = Pages.indexed(shard.id, history.view(shard.id, through + 1));
+                bytesRead += entry.weight();
+                if (feed.mostBytes() != 0 && bytesRead > feed.mostBytes()) {
+                    break;
+                }
+                untilSearch = take(entry) && !search.isExact() ? NEIGHBOURS : 0;
                 if (!mayKeep.test(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
                     return -1;
                 }
@@ -111,10 +116,7 @@ final class FeedPages {
     }
 
     /** Adds the entry's events of this feed, and says whether it had any. */
-    private boolean take(Store.Slot slot) {
-        long index = slot.position().index();
-        EntryView entry = Pages.indexed(shard.id, history.view(shard.id, index));
-        bytesRead += entry.weight();
+    private boolean take(EntryView entry) {
         int before = events.size();
         for (int section = 0; section < entry.sections(); section++) {
             int first = events.size();
@@ -131,8 +133,8 @@ final class FeedPages {
             return false;
         }
         // A reader can stop after one of its entries, and another page can end just before one.
-        addAnchor(anchors, index - 1);
-        anchors.add(slot.position().anchor());
+        addAnchor(anchors, entry.position().index() - 1);
+        anchors.add(entry.position().anchor());
         return true;
     }
 

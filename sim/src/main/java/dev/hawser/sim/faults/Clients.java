@@ -281,7 +281,7 @@ public final class Clients implements Watcher {
         return new Request.Feed(everyone ? world.keys.adminKey() : account.key, everyone ? null : account.tenant,
                 !everyone && dice.oneIn(4) ? dice.pick(STREAMS) : null, shard, seen.index(),
                 dice.among(0, 2, 100), dice.among(0, 0, 1, 300), seen, dice.oneIn(2) ? filter(log) : FeedFilter.NONE,
-                dice.oneIn(8) ? recentToken(account) : null);
+                dice.oneIn(8) ? recentToken(account) : null, dice.among(0, 0, 0, 3000));
     }
 
     private FeedFilter filter(List<History.Fact> log) {
