@@ -1,6 +1,5 @@
 package example;
 
-import dev.hawser.api.Reply;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import java.nio.file.Files;
@@ -16,17 +15,18 @@ public final class Invoicing {
         }
         try (HawserClient client = HawserClient.connect(Profile.load(Path.of(profile)))) {
             Ledger ledger = new Ledger(client, "acme");
-            String account = "customer-7";
+            String account = "oslo/customer-7";
 
-            Reply.Appended invoice = ledger.invoice(account, "INV-2041", 12_000, "request-1");
-            System.out.println("invoiced: " + ledger.account(account, invoice.token()).owedCents() + " cents owed");
-            Reply.Appended again = ledger.invoice(account, "INV-2041", 12_000, "request-2");
-            System.out.println("sent again: duplicate = " + again.duplicate());
+            Ledger.Invoice invoice = ledger.invoice(account, "order-2041", 12_000);
+            System.out.println(invoice.name() + ": "
+                    + ledger.account(account, invoice.token()).owedCents() + " cents owed");
+            System.out.println("sent again: " + ledger.invoice(account, "order-2041", 12_000).name());
             System.out.println("paying 9000: taken = " + ledger.pay(account, "PAY-1", 9_000));
             System.out.println("paying 9000 more: taken = " + ledger.pay(account, "PAY-2", 9_000));
             System.out.println("balance: " + ledger.account(account, null).owedCents() + " cents owed");
 
-            Files.writeString(Path.of("target", "INV-2041.receipt"), client.receipt("acme", account, "INV-2041"));
+            Files.writeString(Path.of("target", "invoice.receipt"),
+                    client.receipt("acme", invoice.name(), "order-2041"));
 
             MailRun.run(client, ledger, 1);
         }

@@ -32,7 +32,7 @@ final class MailRun {
                     if (i == INVOICES_A_ROUND / 2) {
                         mailers.remove().destroyForcibly().waitFor();
                     }
-                    ledger.invoice("customer-" + (100 + i), "INV-" + (3000 + invoices++), 500, "monthly-run");
+                    ledger.invoice("office-" + i % 10 + "/customer-" + (100 + i), "order-" + (3000 + invoices++), 500);
                 }
                 int issued = invoices;
                 await(() -> count(sent) == issued);
