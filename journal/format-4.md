@@ -1,6 +1,6 @@
 # Format 4: one design for blocks, sections, event times and removals
 
-This is a design. Of its parts, only [named recoveries](named-recoveries.md) are built. [Formats](../docs/reference/formats.md) has what the
+This is a design. Of its parts, [named recoveries](named-recoveries.md), the time of an event and [sections](atomic-appends.md) are built. [Formats](../docs/reference/formats.md) has what the
 product reads and writes today.
 
 ## The problem
@@ -60,7 +60,7 @@ bodyDigest     = H("hw4.sections", atomic bool, list<hash> of section digests)
 - `firstVersion` has a fixed width, so that the leader fills it in after copying the request.
 - A stream that is only checked is not stored. An atomic append that writes one stream is a plain entry.
 - A receipt adds `atomic` and the digests of the sections before and after its own. They show how many there are, and nothing else, since each covers salted events.
-  It is `hawser-receipt-4`, as is one for an event with a time. Others stay `hawser-receipt-2`.
+  It is `hawser-receipt-4`, as is one for an event with a time, or of a tenant with a key delimiter. Others stay `hawser-receipt-2`.
 - A cursor's `skip` counts the feed's events in the entry, as it always has for a stream's feed. That is sound because a cursor keeps to its filter.
 
 **`atomic` is false when a batch call's independent items share an entry.** Each section is then an append of its own, to feeds and to retries.
