@@ -9,6 +9,7 @@ public enum Rule {
     BAD_POSITION("P1", "a named position is not the one that was last saved"),
     FORK("P2", "one place in a log held two things"),
     TORN("P2", "only part of an append is in its stream"),
+    UNBALANCED("P2", "money is not conserved at the end of an append"),
     REORDERED("P2", "an append went before one that had already finished"),
     BAD_PAGE("P2", "a page has a gap, a repeat or the wrong range"),
     BAD_FEED("P2", "a feed has a gap, a repeat or the wrong order"),

@@ -45,6 +45,22 @@ public sealed interface Line {
         }
     }
 
+    /** One stream's event in a transfer: its version, the money that it adds, and the balance that its writer worked out. */
+    record Leg(String stream, long version, long amount, long balance) {}
+
+    /** One attempt at an atomic append of these events, which share an id. {@code versions} are those of its reply. */
+    record Transfer(Call call, String bank, String id, List<Leg> legs, List<Long> versions, boolean duplicate,
+            @Nullable String token) implements Line {}
+
+    /** The next whole append that one reader of a bank's feed has found. */
+    record Posted(String bank, String reader, String id, List<Leg> legs) implements Line {}
+
+    /** That reader has reached the end of the feed, after the last transfer was answered. */
+    record Closed(String bank, String reader) implements Line {}
+
+    /** A read of one leg's stream, with the token of a page that showed the other leg. */
+    record Counterpart(Call call, String stream, long version, long head) implements Line {}
+
     record Query(long from, int limit, boolean backward, @Nullable String token) {}
 
     record Page(List<Seen> events, long head, long next, String token) {}

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Requires a cluster that is restored or put back to have exactly what was archived or copied, and to refuse for good the tokens of the rest. */
 public final class RestoreAudit {
@@ -35,11 +36,14 @@ public final class RestoreAudit {
     private record Tail(long kept, List<Event> lost, String lostToken) {}
 
     private final Caller caller;
+    private final @Nullable Bank bank;
     private final Map<Account, Tail> tails = new ConcurrentHashMap<>();
 
     /** Writes once more to every stream, and reads that back. All before is in the archive or the copies, and this will not be. */
-    RestoreAudit(Caller caller, Jobs jobs, List<Account> accounts) throws IOException, InterruptedException {
+    RestoreAudit(Caller caller, Jobs jobs, List<Account> accounts, @Nullable Bank bank)
+            throws IOException, InterruptedException {
         this.caller = caller;
+        this.bank = bank;
         FinalAudit audit = new FinalAudit(caller, PATIENCE);
         Parallel.forEach(AT_ONCE, accounts, account -> {
             long kept = account.version();
@@ -66,6 +70,9 @@ public final class RestoreAudit {
     private void check(HawserClient client, List<Integer> nodes, Set<ErrorCode> refusals)
             throws IOException, InterruptedException {
         HawserClient patient = client.withTimeout(PATIENCE);
+        if (bank != null) {
+            bank.auditAgain(patient);
+        }
         Parallel.forEach(AT_ONCE, tails.entrySet(), each -> check(patient, each.getKey(), each.getValue(), when -> {
             Request read = each.getKey().read(1, 1, false, each.getValue().lostToken);
             List<Reply> replies = nodes.stream().map(node -> patient.atNode(node).send(read)).toList().stream()

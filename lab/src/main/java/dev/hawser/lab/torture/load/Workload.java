@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.support.Parallel;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,8 @@ public final class Workload implements AutoCloseable {
     private final List<PositionKeeper> keepers;
     private final GroupWorkers group;
     private final Auditor auditor;
+    /** Null below level 4. */
+    private final @Nullable Bank bank;
     private final Semaphore room = new Semaphore(MOST_JOBS);
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
@@ -81,6 +85,7 @@ public final class Workload implements AutoCloseable {
         narrowReaders = NarrowReader.of(caller, tenants.of(0).get(1));
         group = new GroupWorkers(caller, tenants.of(1));
         auditor = new Auditor(caller, tenants);
+        bank = admin.survey().level() >= Build.FOURTH_LEVEL ? new Bank(caller, admin) : null;
     }
 
     /** {@code rate} is in new appends a second; repeats, reads and trespasses come on top. */
@@ -95,6 +100,9 @@ public final class Workload implements AutoCloseable {
         }
         // Seeded apart, so that the jobs of a seed do not depend on it.
         threads.add(spawn(() -> auditor.run(new SplittableRandom(caller.recorder.source()))));
+        if (bank != null) {
+            open(bank);
+        }
         // One permit stays with the pacer, so that stopping waits for it too.
         room.acquireUninterruptibly();
         Thread.ofPlatform().daemon().name("torture-pacer").start(() -> {
@@ -107,6 +115,23 @@ public final class Workload implements AutoCloseable {
             }
             room.release();
         });
+    }
+
+    private void open(Bank opened) {
+        repeat(opened::follow);
+        for (int teller = 0; teller < Bank.TELLERS; teller++) {
+            repeat(() -> opened.transfer(ThreadLocalRandom.current()));
+        }
+    }
+
+    /** Until the load stops, which waits for it. */
+    private void repeat(Task task) {
+        room.acquireUninterruptibly();
+        spawn(() -> {
+            while (!stopped) {
+                task.run();
+            }
+        }, room);
     }
 
     private void job(SplittableRandom random) throws InterruptedException {
@@ -175,6 +200,9 @@ public final class Workload implements AutoCloseable {
             reader.drain(patience);
         }
         group.drain(patience);
+        if (bank != null) {
+            bank.audit(patience);
+        }
         close();
         for (Thread thread : threads) {
             thread.join();
@@ -188,7 +216,7 @@ public final class Workload implements AutoCloseable {
 
     /** After the audit, and once the archive or the copies have everything and take no more. */
     public RestoreAudit writeWhatARestoreLoses() throws IOException, InterruptedException {
-        return new RestoreAudit(caller, jobs, tenants.all());
+        return new RestoreAudit(caller, jobs, tenants.all(), bank);
     }
 
     /** The oldest events must still be provable to a verifier who knows of every retirement since. */

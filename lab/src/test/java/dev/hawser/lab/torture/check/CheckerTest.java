@@ -63,7 +63,32 @@ class CheckerTest {
     private static final Line EVICTION = new Line.Planned(5, 11, "evict", Set.of(1), true, true);
     private static final Line CROWDED = new Line.Crowded(6, 12, true);
 
+    private static final Line.Leg DEBIT = new Line.Leg("a", 1, -5, -5);
+    private static final Line.Leg CREDIT = new Line.Leg("b", 1, 5, 5);
+    private static final Line CLOSED = new Line.Closed("bank", "r");
+
+    private static Line transfer(String code, boolean duplicate) {
+        return new Line.Transfer(new Call(1, 10, 15, CLIENT, 0, code, null), "bank", "t", List.of(DEBIT, CREDIT),
+                List.of(1L, 1L), duplicate, "token");
+    }
+
+    private static Line posted(Line.Leg... legs) {
+        return new Line.Posted("bank", "r", "t", List.of(legs));
+    }
+
     private static final List<Case> CASES = List.of(
+            good("a transfer and its retry", transfer("ok", false), transfer("ok", true), posted(DEBIT, CREDIT),
+                    CLOSED),
+            good("an unknown transfer never lands", transfer("outcome_unknown", false), CLOSED),
+            bad("half of a transfer is written", Rule.UNBALANCED, transfer("ok", false), posted(DEBIT), CLOSED),
+            bad("a transfer is lost", Rule.LOST, transfer("ok", false), CLOSED),
+            bad("two attempts write one transfer", Rule.DOUBLED, transfer("ok", false), transfer("ok", false),
+                    posted(DEBIT, CREDIT), CLOSED),
+            bad("a transfer lands at another version", Rule.CONDITION_IGNORED, transfer("outcome_unknown", false),
+                    posted(DEBIT, new Line.Leg("b", 2, 5, 5))),
+            bad("a refused transfer lands", Rule.FAILED_BUT_SAVED, transfer("unavailable", false),
+                    posted(DEBIT, CREDIT)),
+            bad("a transfer conflicts with nothing", Rule.FALSE_CONFLICT, transfer("version_conflict", false), CLOSED),
             good("writes and reads in turn", START, acked(10, "a", 1), acked(20, "bc", 3), fresh(30, "abc"), END),
             good("a group handles an event again", acked(10, "ab", 2), handled(20, seen(S, 1, 'a')),
                     handled(30, seen(S, 1, 'a'), seen(S, 2, 'b')), new Line.LateSave(40, "g", false)),
