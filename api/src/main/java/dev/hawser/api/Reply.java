@@ -210,14 +210,32 @@ public sealed interface Reply {
      * @param proof empty unless one was asked for, and the node can give it
      */
     record Located(ShardRange shards, byte[] proof) implements Reply {
+        /**
+        * Takes the place of the kind if the tenant has a key delimiter. A client from before format 4 ignores what follows
+        * it, and so gives its caller this in place of a wrong shard. It is part of the protocol, and cannot be reworded.
+        */
+        private static final Failure TO_OLD_CLIENTS = Failure.of(ErrorCode.BAD_REQUEST,
+                "the tenant has a key delimiter, which this client is too old to know of; upgrade the client, or use HTTPS");
+
         public Located(ShardRange shards) {
             this(shards, new byte[0]);
         }
 
         @Override
         public void write(WireWriter out) {
-            shards.write(out.u8(3));
+            if (shards.keyDelimiter().isEmpty()) {
+                out.u8(3);
+            } else {
+                TO_OLD_CLIENTS.write(out);
+            }
+            shards.write(out);
             out.bytes(proof);
+        }
+
+        private static Located read(WireReader in, boolean delimited) {
+            Located located = new Located(ShardRange.read(in), in.bytes());
+            WireReader.require(located.shards.keyDelimiter().isEmpty() != delimited, "the wrong kind for this range");
+            return located;
         }
     }
 
@@ -368,11 +386,14 @@ public sealed interface Reply {
             case 0 -> Appended.read(in);
             case 1 -> Page.read(in, many);
             case 2 -> FeedPage.read(in, many);
-            case 3 -> new Located(ShardRange.read(in), in.bytes());
+            case 3 -> Located.read(in, false);
             case 4 ->
                 new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
             case 5 -> new Result(in.bytes());
-            case 6 -> Failure.read(in, unknown);
+            case 6 -> {
+                Failure failure = Failure.read(in, unknown);
+                yield failure.equals(Located.TO_OLD_CLIENTS) ? Located.read(in, true) : failure;
+            }
             case 7 -> new RoutesProof(in.bytes());
             case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
             case 9 -> Streams.read(in);

@@ -233,25 +233,15 @@ public sealed interface Request {
      * Answered by {@link Reply.Located}, at any node.
      *
      * @param provenTenants the size of the tree of tenants in which the client wants a proof; 0 for none
-     * @param knowsDelimiters false for a client from before format 4, which would send such a tenant's streams to the wrong shards
      */
-    record Locate(String key, String tenant, int provenTenants, boolean knowsDelimiters) implements Request {
+    record Locate(String key, String tenant, int provenTenants) implements Request {
         public Locate(String key, String tenant) {
-            this(key, tenant, 0, true);
+            this(key, tenant, 0);
         }
 
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(3).string(shown).string(tenant).number(provenTenants);
-            if (knowsDelimiters) {
-                out.bool(true);
-            }
-        }
-
-        private static Locate read(WireReader in) {
-            Locate locate = new Locate(in.string(), in.string(), in.smallNumber(), in.hasMore());
-            WireReader.require(!locate.knowsDelimiters || in.bool(), "a flag that is not set is left out");
-            return locate;
         }
     }
 
@@ -373,7 +363,7 @@ public sealed interface Request {
             case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
                     in.optional(WireReader::string));
             case 2 -> Feed.read(in, true);
-            case 3 -> Locate.read(in);
+            case 3 -> new Locate(in.string(), in.string(), in.smallNumber());
             case 4 -> new Routes(in.string());
             case 5 -> new Call(in.string(), in.string(), in.bytes());
             case 6 -> new ProveRoutes(in.number() - 1);

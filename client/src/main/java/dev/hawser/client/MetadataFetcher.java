@@ -50,8 +50,7 @@ final class MetadataFetcher {
             return locateReceipt(call, new WireReader(named.body()));
         } else if (call.request instanceof Request.Locate locate) {
             call.head = routingTable.proven().head;
-            call.outgoing = new Request.Locate(locate.key(), locate.tenant(), call.head.tenants(),
-                    locate.knowsDelimiters());
+            call.outgoing = new Request.Locate(locate.key(), locate.tenant(), call.head.tenants());
         } else if (call.request instanceof Request.Routes) {
             call.outgoing = new Request.ProveRoutes(routingTable.map().version());
         }

@@ -175,7 +175,6 @@ public final class Samples {
                 new Request.Atomic(key, "tenant-1", List.of(StreamAppend.check("s", 3))),
                 new Reply.Atomic(List.of(3L), "token", true),
                 Reply.Failure.ofConflicts("no", List.of(new StreamHead("s", 4))),
-                new Request.Locate(key, "tenant-1", 1, false),
                 new Reply.Located(new ShardRange(1, 2, 3, "/")),
                 new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3, "/"),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),

@@ -43,8 +43,6 @@ public final class RequestHandler {
             "this node's disk has stopped; ask another member");
     private static final Reply.Failure NO_TIMES_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "occurred_at needs level 4; leave it out, or finish the upgrade with 'hawser cluster upgrade'");
-    private static final Reply.Failure NEEDS_NEWER_CLIENT = Reply.Failure.of(ErrorCode.BAD_REQUEST,
-            "the tenant has a key delimiter, which this client is too old to know of; upgrade the client, or use HTTPS");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
     /** What a request's wait for the directory has shown of this node's copy. */
@@ -262,9 +260,7 @@ public final class RequestHandler {
             case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Locate locate ->
-                Objects.requireNonNull(tenant).shards().keyDelimiter().isEmpty() || locate.knowsDelimiters()
-                        ? directory.prover().locate(tenant, locate.provenTenants())
-                        : NEEDS_NEWER_CLIENT;
+                directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
             case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> directory.routes();
         };
     }
