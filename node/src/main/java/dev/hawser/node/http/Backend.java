@@ -3,8 +3,10 @@ package dev.hawser.node.http;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.pools.Payer;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP API needs from the cluster. */
@@ -12,6 +14,18 @@ interface Backend {
     /** How this node's copy of the directory sees a key. Requests are authorised by whoever serves them. */
     enum Caller {
         STRANGER, KNOWN, MONITOR, ADMIN
+    }
+
+    /** @param leader the value of the header that tells the caller of a better node to call, or null */
+    record Written(Reply reply, @Nullable String leader) {
+        /** Throws the refusal, if there is one. */
+        <R extends Reply> Response respond(Class<R> type, Function<R, Response> form) {
+            Response response = form.apply(Problem.expect(type, reply));
+            return leader == null
+                    ? response
+                    : new Response(response.status(), response.contentType(), response.body(),
+                            Map.of("hawser-leader", leader), null);
+        }
     }
 
     /** The cluster's id, to which cursors are bound. */
@@ -25,8 +39,12 @@ interface Backend {
     /** Serves the request here or on another node. A refusal is a {@link Reply.Failure}, never an exception. */
     CompletableFuture<Reply> send(Request request);
 
-    /** The same, but "duplicate" is never the result of this node's own retry. Where it may be, the outcome is unknown. */
-    CompletableFuture<Reply> sendStrictly(Request.Write append);
+    /**
+     * The same for a caller's own write.
+     *
+     * @param strict whether "duplicate" must never be the result of this node's own retry. Where it may be, the outcome is then unknown.
+     */
+    CompletableFuture<Written> write(Request.Write write, boolean strict);
 
     /** For encoding large replies, which would hold up the other sockets of a connection's thread. */
     Executor bulk(Payer payer);

@@ -7,6 +7,7 @@ import dev.hawser.client.BatchTally;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Serves a request on this node if it can, and otherwise passes it on with the caller's own credential. */
@@ -25,25 +26,26 @@ final class Forwarder {
     }
 
     CompletableFuture<Reply> send(Request request) {
-        return send(request, false);
+        return send(request, false, (reply, _) -> reply);
     }
 
-    /** See {@link Backend#sendStrictly}. */
-    CompletableFuture<Reply> sendStrictly(Request request) {
-        return send(request, true);
-    }
-
-    private CompletableFuture<Reply> send(Request request, boolean strict) {
-        CompletableFuture<Reply> result = new CompletableFuture<>();
+    /**
+     * @param strict as for {@link Backend#write}
+     * @param outcome is given the reply, and the node that this one would have had the request go to, or 0
+     */
+    <T> CompletableFuture<T> send(Request request, boolean strict, BiFunction<Reply, Integer, T> outcome) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         local.accept(request, reply -> {
             BatchTally tally = request instanceof Request.Batch batch ? new BatchTally(batch) : null;
             Reply setback = tally == null ? reply : tally.add(reply);
             if (setback instanceof Reply.Failure here && (here.isBurst() || anotherMayServe(request, here.code()))) {
                 forwarded.increment();
                 (strict ? strictRemote : remote).accept(request, there -> result
-                        .complete(tally == null ? settle(here, there, strict) : settle(tally, reply, there, strict)));
+                        .complete(outcome.apply(
+                                tally == null ? settle(here, there, strict) : settle(tally, reply, there, strict),
+                                here.tryNode())));
             } else {
-                result.complete(reply);
+                result.complete(outcome.apply(reply, 0));
             }
         });
         return result;

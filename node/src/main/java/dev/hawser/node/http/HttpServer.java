@@ -6,7 +6,9 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.lab.torture.load.Caller;
 import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.runtime.NodeContext;
@@ -214,8 +216,17 @@ public final class HttpServer implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Reply> sendStrictly(Request.Write append) {
-            return forwarder.sendStrictly(append);
+        public CompletableFuture<Written> write(Request.Write write, boolean strict) {
+            return forwarder.send(write, strict,
+                    (reply, leader) -> new Written(reply, leader == 0 ? null : describeLeader(leader, write.tenant())));
+        }
+
+        private @Nullable String describeLeader(int leader, String tenantName) {
+            Tenant tenant = directory.tenant(tenantName);
+            String scope = tenant != null && tenant.shards().width() == 1 ? "tenant" : "stream";
+            return directory.topology().isMember(leader)
+                    ? "https://" + directory.topology().node(leader).spec().http() + "; scope=" + scope
+                    : null;
         }
     }
 }

@@ -15,17 +15,16 @@ record SeveralAppendsEndpoints(Backend backend) {
         Request.Batch batch = new Request.Batch(key, call.tenant(), body.appends());
         call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * SeveralAppends.RESULT_BYTES * batch.appends().size());
         return send(body, batch, Limits.check(batch)).thenApplyAsync(
-                reply -> Response.json(200, body.toJson(Problem.expect(Reply.Batch.class, reply))), call.loop());
+                written -> written.respond(Reply.Batch.class, done -> Response.json(200, body.toJson(done))),
+                call.loop());
     }
 
     CompletableFuture<Response> atomic(HttpCall call) {
         String key = call.key();
         SeveralAppends body = body(call);
         Request.Atomic atomic = new Request.Atomic(key, call.tenant(), body.appends());
-        return send(body, atomic, Limits.check(atomic)).thenApplyAsync(reply -> {
-            Reply.Atomic done = Problem.expect(Reply.Atomic.class, reply);
-            return Response.json(body.isRetry(done) ? 200 : 201, body.toJson(done));
-        }, call.loop());
+        return send(body, atomic, Limits.check(atomic)).thenApplyAsync(written -> written.respond(Reply.Atomic.class,
+                done -> Response.json(body.isRetry(done) ? 200 : 201, body.toJson(done))), call.loop());
     }
 
     private static SeveralAppends body(HttpCall call) {
@@ -33,10 +32,11 @@ record SeveralAppendsEndpoints(Backend backend) {
         return new SeveralAppends(call.body());
     }
 
-    private CompletableFuture<Reply> send(SeveralAppends body, Request.Write write, Reply.@Nullable Failure refusal) {
+    private CompletableFuture<Backend.Written> send(SeveralAppends body, Request.Write write,
+            Reply.@Nullable Failure refusal) {
         if (refusal != null) {
             throw Problem.of(refusal);
         }
-        return body.areAllNew() ? backend.send(write) : backend.sendStrictly(write);
+        return backend.write(write, !body.areAllNew());
     }
 }

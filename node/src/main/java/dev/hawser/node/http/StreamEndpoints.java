@@ -34,8 +34,9 @@ final class StreamEndpoints {
         if (refusal != null) {
             throw Problem.of(refusal);
         }
-        return (body.firstIdIsNew() ? backend.send(append) : backend.sendStrictly(append))
-                .thenApplyAsync(reply -> appended(body.told(Problem.expect(Reply.Appended.class, reply))), call.loop());
+        return backend.write(append, !body.firstIdIsNew())
+                .thenApplyAsync(written -> written.respond(Reply.Appended.class, done -> appended(body.told(done))),
+                        call.loop());
     }
 
     CompletableFuture<Response> read(HttpCall call) {

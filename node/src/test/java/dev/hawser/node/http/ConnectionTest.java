@@ -77,9 +77,11 @@ class ConnectionTest implements Backend {
     }
 
     @Override
-    public CompletableFuture<Reply> sendStrictly(Request.Write append) {
-        strict.add(append);
-        return send(append);
+    public CompletableFuture<Written> write(Request.Write append, boolean strictly) {
+        if (strictly) {
+            strict.add(append);
+        }
+        return send(append).thenApply(reply -> new Written(reply, null));
     }
 
     @Override

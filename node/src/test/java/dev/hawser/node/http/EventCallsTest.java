@@ -8,6 +8,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.node.Await;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,6 +84,21 @@ class EventCallsTest {
                     cluster.post(node, narrow, "/v1/tenants/narrow/appends", body.replace('N', 'M')).json()
                             .path("conflicts").toString());
         }
+    }
+
+    @Test
+    void theNodesThatPassAnAppendOnNameTheOneThatDoesNot() {
+        String own = cluster.tenant("led", 1);
+        Await.until("two nodes name the third", () -> {
+            List<String> named = IntStream.rangeClosed(1, 3)
+                    .mapToObj(node -> cluster
+                            .post(node, own, "/v1/tenants/led/streams/s/events", "{\"events\": [{\"data\": 1}]}")
+                            .leader())
+                    .toList();
+            int leader = named.indexOf("") + 1;
+            return leader > 0 && Collections.frequency(named,
+                    cluster.request(leader, own, "").build().uri() + "; scope=tenant") == 2;
+        });
     }
 
     @Test

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StreamAppend;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ForwarderTest {
@@ -39,14 +41,29 @@ class ForwarderTest {
     void aStrictAppendIsNotCalledADuplicateOfItsOwnFirstAttempt() {
         Reply duplicate = new Reply.Appended(1, "token", 0);
         Reply unknown = failure(ErrorCode.OUTCOME_UNKNOWN);
-        assertEquals(unknown, forwarder(unknown, duplicate).sendStrictly(APPEND).join());
-        assertEquals(SERVED, forwarder(unknown, SERVED).sendStrictly(APPEND).join());
-        assertEquals(duplicate, forwarder(failure(ErrorCode.MISROUTED), duplicate).sendStrictly(APPEND).join());
+        assertEquals(unknown, forwarder(unknown, duplicate).send(APPEND, true, (reply, _) -> reply).join());
+        assertEquals(SERVED, forwarder(unknown, SERVED).send(APPEND, true, (reply, _) -> reply).join());
+        assertEquals(duplicate,
+                forwarder(failure(ErrorCode.MISROUTED), duplicate).send(APPEND, true, (reply, _) -> reply).join());
         assertEquals(duplicate, send(APPEND, unknown, duplicate));
         // Only the strict sender knows of the attempts that it has made itself.
         assertEquals(unknown, new Forwarder((_, reply) -> reply.accept(failure(ErrorCode.MISROUTED)),
-                (_, reply) -> reply.accept(duplicate), (_, reply) -> reply.accept(unknown)).sendStrictly(APPEND)
+                (_, reply) -> reply.accept(duplicate), (_, reply) -> reply.accept(unknown))
+                .send(APPEND, true, (reply, _) -> reply)
                 .join());
+    }
+
+    @Test
+    void aBatchKeepsWhatItsFirstAttemptDid() {
+        Request.Batch batch = new Request.Batch("key", "t",
+                Stream.of("a", "b").map(stream -> new StreamAppend(stream, List.of())).toList());
+        Reply half = new Reply.Batch(List.of(SERVED, failure(ErrorCode.OUTCOME_UNKNOWN)));
+        assertEquals(half, send(batch, half, failure(ErrorCode.OUTCOME_UNKNOWN)));
+        assertEquals(new Reply.Batch(List.of(SERVED, SERVED)),
+                send(batch, half, new Reply.Batch(List.of(new Reply.Appended(1, "token", 0), SERVED))));
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN,
+                ((Reply.Failure) ((Reply.Batch) send(batch, half, failure(ErrorCode.UNAVAILABLE))).results().getLast())
+                        .code());
     }
 
     private static Reply send(Request request, Reply here, Reply there) {

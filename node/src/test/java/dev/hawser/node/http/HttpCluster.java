@@ -27,7 +27,7 @@ import javax.net.ssl.TrustManagerFactory;
 final class HttpCluster implements AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
 
-    record Answer(int status, String contentType, String body) {
+    record Answer(int status, String contentType, String body, String leader) {
         JsonNode json() {
             try {
                 return JSON.readTree(body);
@@ -93,7 +93,7 @@ final class HttpCluster implements AutoCloseable {
     Answer send(HttpRequest.Builder request) {
         HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
         return new Answer(response.statusCode(), response.headers().firstValue("content-type").orElseThrow(),
-                response.body());
+                response.body(), response.headers().firstValue("hawser-leader").orElse(""));
     }
 
     @Override

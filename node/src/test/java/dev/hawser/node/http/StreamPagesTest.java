@@ -94,8 +94,8 @@ class StreamPagesTest implements Backend {
     }
 
     @Override
-    public CompletableFuture<Reply> sendStrictly(Request.Write append) {
-        return send(append);
+    public CompletableFuture<Written> write(Request.Write append, boolean strictly) {
+        return send(append).thenApply(reply -> new Written(reply, null));
     }
 
     @Override
