@@ -1,15 +1,11 @@
-import { HawserError, isRetryable, OutcomeUnknownError, VersionConflictError } from './errors.js';
+import type { Appended } from './batches.js';
+import { HawserError, isRetryable, OutcomeUnknownError } from './errors.js';
+import { Gatherer, MOST_CHARACTERS, MOST_EVENTS } from './gatherer.js';
 import type { Cluster } from './net/cluster.js';
 
-export interface Appended {
-  /** The version of the append's last event. */
-  version: number;
-  /** Give it to a read, at any node, to see this append or something later. */
-  token: string;
-  /** Whether every event was there already. That can be the work of this call's own first try. */
-  duplicate: boolean;
-  /** How many of the events were not there yet. */
-  written: number;
+interface Target {
+  tenant: string;
+  stream: string;
 }
 
 interface Waiting {
@@ -21,34 +17,31 @@ interface Waiting {
   reject: (error: unknown) => void;
 }
 
-const MOST_EVENTS = 1000;
-/** At three bytes each, these still fit in an append. */
-const MOST_CHARACTERS = 340_000;
-
 /** Sends each stream's appends in the order of their calls, one request at a time. Those that wait share the next. */
 export class Appends {
-  readonly #cluster: Cluster;
+  readonly #gatherer: Gatherer;
   readonly #queues = new Map<string, Waiting[]>();
 
   constructor(cluster: Cluster) {
-    this.#cluster = cluster;
+    this.#gatherer = new Gatherer(cluster);
   }
 
-  add(path: string, events: string[], expectedVersion: number | undefined): Promise<Appended> {
+  add(target: Target, events: string[], expectedVersion: number | undefined): Promise<Appended> {
     return new Promise((resolve, reject) => {
       const append = { events, expectedVersion, alone: false, resolve, reject };
-      const queue = this.#queues.get(path);
+      const key = `${target.tenant.length} ${target.tenant}${target.stream}`;
+      const queue = this.#queues.get(key);
       if (queue) queue.push(append);
-      else void this.#drain(path, [append]);
+      else void this.#drain(key, target, [append]);
     });
   }
 
-  async #drain(path: string, queue: Waiting[]): Promise<void> {
-    this.#queues.set(path, queue);
+  async #drain(key: string, target: Target, queue: Waiting[]): Promise<void> {
+    this.#queues.set(key, queue);
     while (queue.length > 0) {
       const sent = queue.splice(0, sharing(queue));
       try {
-        for (const stored of settle(sent, await this.#send(path, sent))) this.#askForResult(path, stored);
+        for (const stored of settle(sent, await this.#send(target, sent))) this.#askForResult(target, stored);
       } catch (error) {
         if (sent.length > 1 && !isRetryable(error))
           queue.unshift(...sent.map((append) => ({ ...append, alone: true })));
@@ -61,27 +54,19 @@ export class Appends {
         }
       }
     }
-    this.#queues.delete(path);
+    this.#queues.delete(key);
   }
 
   /** Its events are stored, perhaps by this client, so it needs no turn and can no longer fail definitely. */
-  #askForResult(path: string, append: Waiting): void {
-    this.#send(path, [append]).then(append.resolve, (error: unknown) => {
+  #askForResult(target: Target, append: Waiting): void {
+    this.#send(target, [append]).then(append.resolve, (error: unknown) => {
       append.reject(error instanceof OutcomeUnknownError ? error : new OutcomeUnknownError(error));
     });
   }
 
-  #send(path: string, appends: Waiting[]): Promise<Appended> {
-    const expected = appends[0]?.expectedVersion;
-    const condition = expected === undefined ? '' : `"expected_version":${expected},`;
-    return this.#cluster.json<Appended>({
-      method: 'POST',
-      path,
-      body: `{${condition}"events":[${appends.map((append) => append.events.join()).join()}]}`,
-      provesUnwritten: (refusal) =>
-        refusal.code === 'id_conflict' ||
-        (refusal instanceof VersionConflictError && (refusal.currentVersion ?? 0) > (expected ?? Infinity)),
-    });
+  #send({ tenant, stream }: Target, appends: Waiting[]): Promise<Appended> {
+    const events = appends.flatMap((append) => append.events);
+    return this.#gatherer.send(tenant, { stream, events, expectedVersion: appends[0]?.expectedVersion });
   }
 }
 

@@ -56,10 +56,15 @@ export class VersionConflictError extends HawserError {
   constructor(
     message: string,
     readonly currentVersion: number | undefined,
+    /** Every failed check of an atomic append. */
+    readonly conflicts: { stream: string; currentVersion: number }[] = [],
   ) {
     super('version_conflict', message);
   }
 }
+
+/** A node has looked, and found no event with that id. Another `not_found` is only about the path. */
+export class NoSuchEventError extends HawserError {}
 
 export function badRequest(message: string): HawserError {
   return new HawserError('bad_request', message);

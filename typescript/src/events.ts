@@ -15,6 +15,8 @@ export type NewEvent<E extends EventShape = EventShape> = E & {
   id: string;
   /** A JSON object of up to 16 KiB. It is not compared when an id is repeated. */
   metadata?: object | undefined;
+  /** When it happened, as a Date or in RFC 3339. It is not compared when an id is repeated. */
+  occurredAt?: Date | string | undefined;
 };
 
 export type StoredEvent<E extends EventShape = EventShape> = E & {
@@ -25,6 +27,10 @@ export type StoredEvent<E extends EventShape = EventShape> = E & {
   type: string;
   /** The leader's clock when it took the event. It plays no part in order. */
   time: Date;
+  /** The time that its writer gave, or else the same as `time`. */
+  occurredAt: Date;
+  /** The same in RFC 3339, with the digits that a Date cannot hold. */
+  occurredAtText: string;
   /** A Uint8Array only if a client of the binary port stored something that is no JSON object. */
   metadata: Record<string, unknown> | undefined;
   /** The data's JSON exactly as it was stored, or undefined for a binary event. */
@@ -42,13 +48,14 @@ export function encodeEvent(event: NewEvent): string {
   for (const field in event) {
     if (!FIELDS.has(field)) throw badRequest(`an event has no field ${field}; put it in data or metadata`);
   }
-  const { id, type = '', data, metadata } = event;
+  const { id, type = '', data, metadata, occurredAt } = event;
   const payload =
     data instanceof Uint8Array
       ? `"data_base64":"${Buffer.from(data.buffer, data.byteOffset, data.length).toString('base64')}"`
       : `"data":${stringify("an event's data", data)}`;
   const rest = metadata === undefined ? '' : `,"metadata":${stringify("an event's metadata", metadata)}`;
-  return `{"id":${JSON.stringify(text("an event's id", id))},"type":${JSON.stringify(type)},${payload}${rest}}`;
+  const time = occurredAt === undefined ? '' : `,"occurred_at":${stringify("an event's occurredAt", occurredAt)}`;
+  return `{"id":${JSON.stringify(text("an event's id", id))},"type":${JSON.stringify(type)},${payload}${rest}${time}}`;
 }
 
 function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknown> {
@@ -59,6 +66,8 @@ function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknow
     id: '',
     type: '',
     time: undefined,
+    occurredAt: undefined,
+    occurredAtText: '',
     data: undefined,
     metadata: undefined,
     dataJson: undefined,
@@ -82,8 +91,14 @@ export function decodeEvent<E extends EventShape>(json: Scanner, tenant = '', st
       case 'version':
         event.version = Number(json.value());
         break;
-      case 'time':
-        event.time = new Date(json.string());
+      case 'time': {
+        const time = json.string();
+        event.time = new Date(time);
+        event.occurredAtText ||= time;
+        break;
+      }
+      case 'occurred_at':
+        event.occurredAtText = json.string();
         break;
       case 'data':
         event.data = parse((event.dataJson = json.value()));
@@ -104,6 +119,7 @@ export function decodeEvent<E extends EventShape>(json: Scanner, tenant = '', st
         json.value();
     }
   });
+  event.occurredAt = new Date(event.occurredAtText as string);
   return event as StoredEvent<E>;
 }
 

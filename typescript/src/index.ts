@@ -1,4 +1,4 @@
-export type { Appended } from './appends.js';
+export type { Appended } from './batches.js';
 export { connect, type Hawser } from './client.js';
 export { HawserError, OutcomeUnknownError, VersionConflictError, type ErrorCode } from './errors.js';
 export type { EventShape, NewEvent, StoredEvent } from './events.js';
@@ -7,5 +7,15 @@ export { newId } from './ids.js';
 export { RawJson } from './json.js';
 export type { ConnectOptions, LoopOptions, Source } from './options.js';
 export type { Position, Positions, PositionStatus } from './positions.js';
-export type { AppendOptions, Page, ReadOptions, StreamHead, Tenant, Usage } from './tenant.js';
+export type {
+  AppendOptions,
+  AtomicAppended,
+  BatchResult,
+  Page,
+  ReadOptions,
+  StreamAppend,
+  StreamHead,
+  Tenant,
+  Usage,
+} from './tenant.js';
 export type { Handler, WorkOptions } from './worker.js';

@@ -1,16 +1,31 @@
-import type { Appended, Appends } from './appends.js';
+import type { Appends } from './appends.js';
+import { bodyOf, sendBatch, type Appended, type Item } from './batches.js';
 import { count, guard, only, text } from './checks.js';
-import { badRequest } from './errors.js';
-import { decodePage, encodeEvent, type EventShape, type NewEvent, type StoredEvent } from './events.js';
+import { badRequest, NoSuchEventError, VersionConflictError, type HawserError } from './errors.js';
+import { decodeEvent, decodePage, encodeEvent, type EventShape, type NewEvent, type StoredEvent } from './events.js';
 import { Feed, FILTERS, FULL_PAGE, type FeedFilter } from './feed.js';
 import type { Cluster } from './net/cluster.js';
 import { query, segment, streamPath, tenantPath } from './paths.js';
 import { Positions } from './positions.js';
+import { Scanner } from './scanner.js';
 import { work, type Handler, type WorkOptions } from './worker.js';
 
 export interface AppendOptions {
   /** Append only if the stream is at this version; 0 means that it is empty. */
   expectedVersion?: number;
+}
+
+/** One stream's part of a batch or of an atomic append. In the latter, one without events is only checked. */
+export interface StreamAppend<E extends EventShape = EventShape> extends AppendOptions {
+  stream: string;
+  events?: NewEvent<E> | readonly NewEvent<E>[];
+}
+
+export type BatchResult = (Appended & { error?: undefined }) | { error: HawserError };
+
+export interface AtomicAppended extends Pick<Appended, 'token' | 'duplicate'> {
+  /** For each item, its stream's version after the append. */
+  versions: number[];
 }
 
 export interface ReadOptions {
@@ -69,13 +84,51 @@ export class Tenant<E extends EventShape = EventShape> {
     options: AppendOptions = {},
   ): Promise<Appended> {
     only(options, 'expectedVersion');
-    const encoded = Array.from((Array.isArray(events) ? events : [events]) as NewEvent[], encodeEvent);
+    const encoded = encodeAll(events);
     if (encoded.length === 0) throw badRequest('an append needs at least one event');
     return this.#appends.add(
-      `${streamPath(this.name, stream)}/events`,
+      { tenant: this.name, stream: text("the stream's name", stream) },
       encoded,
       guard(options, 'expectedVersion', count),
     );
+  }
+
+  /** Makes independent appends, and returns a result for each. What follows a failure on its stream is `skipped`. */
+  async appendBatch(appends: readonly StreamAppend<E>[]): Promise<BatchResult[]> {
+    const outcomes = await sendBatch(this.#cluster, this.name, itemsOf(appends));
+    return Promise.all(outcomes.map((outcome) => outcome.catch((error: unknown) => ({ error: error as HawserError }))));
+  }
+
+  /** Appends to up to 100 streams of one shard, all or none. */
+  async appendAtomic(appends: readonly StreamAppend<E>[]): Promise<AtomicAppended> {
+    const items = itemsOf(appends);
+    const expected = (stream: string) => items.find((item) => item.stream === stream)?.expectedVersion ?? Infinity;
+    return this.#cluster.json<AtomicAppended>({
+      method: 'POST',
+      path: `${this.#path}/appends`,
+      body: bodyOf(items),
+      appendsTo: this.name,
+      provesUnwritten: (refusal) =>
+        refusal.code === 'id_conflict' ||
+        (refusal instanceof VersionConflictError &&
+          refusal.conflicts.some((each) => each.currentVersion > expected(each.stream))),
+    });
+  }
+
+  /** The stream's event with this id, or undefined. It is as fresh as a read. */
+  async event(
+    stream: string,
+    id: string,
+    options: Pick<ReadOptions, 'token'> = {},
+  ): Promise<StoredEvent<E> | undefined> {
+    only(options, 'token');
+    const path = `${streamPath(this.name, stream)}/events/${segment("the event's id", id)}${query({ token: guard(options, 'token', text) })}`;
+    try {
+      return decodeEvent<E>(new Scanner(await this.#cluster.text({ method: 'GET', path })), this.name, stream);
+    } catch (error) {
+      if (error instanceof NoSuchEventError) return undefined;
+      throw error;
+    }
   }
 
   /** One page of a stream: up to `limit` events, which is 100 by default and at most 1,000. */
@@ -139,4 +192,20 @@ export class Tenant<E extends EventShape = EventShape> {
   async work(group: string, handler: Handler<E>, options: WorkOptions = {}): Promise<void> {
     return work(this.#cluster, `${this.#path}/groups/${segment("the group's name", group)}`, handler, options);
   }
+}
+
+function encodeAll(events: NewEvent | readonly NewEvent[]): string[] {
+  return Array.from((Array.isArray(events) ? events : [events]) as NewEvent[], encodeEvent);
+}
+
+function itemsOf(appends: readonly StreamAppend[]): Item[] {
+  if (!Array.isArray(appends)) throw badRequest('the appends must be an array');
+  return Array.from(appends, (append: StreamAppend) => {
+    only(append, 'stream', 'events', 'expectedVersion');
+    return {
+      stream: text("the stream's name", append.stream),
+      events: guard(append, 'events', (_, events) => encodeAll(events as NewEvent)) ?? [],
+      expectedVersion: guard(append, 'expectedVersion', count),
+    };
+  });
 }

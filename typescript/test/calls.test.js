@@ -311,3 +311,59 @@ test('a feed keeps to its prefix and times, and says where each append ends', as
   await shop.work('narrow', handle, { ...filter, wholeAppends: true, limit: 1, signal: stop.signal });
   assert.deepEqual(batches.sort(), ['a b.', 'd e f.']);
 });
+
+test('appends that share a batch fail alone', async (t) => {
+  const shop = await open(t);
+  for (const [round, bad, options, code] of [
+    [1, event('b'), { expectedVersion: 5 }, 'version_conflict'],
+    [2, { ...event('b'), metadata: [] }, {}, 'bad_request'],
+  ]) {
+    const results = await Promise.allSettled(
+      range(100).map((i) =>
+        i === 7 ? shop.append('shared-7', bad, options) : shop.append(`shared-${i}`, event(round)),
+      ),
+    );
+    assert.deepEqual(
+      results.map((result) => result.value?.version ?? result.reason.code),
+      range(100).map((i) => (i === 7 ? code : round)),
+    );
+  }
+});
+
+test('a batch skips what follows a failure on its stream', async (t) => {
+  const results = await (
+    await open(t)
+  ).appendBatch([
+    { stream: 'batch-a', events: event(1), expectedVersion: 3 },
+    { stream: 'batch-a', events: event(2) },
+    { stream: 'batch-b', events: [event(1), event(2)] },
+  ]);
+  assert.deepEqual(
+    results.map((result) => result.error?.code ?? result.version),
+    ['version_conflict', 'skipped', 2],
+  );
+});
+
+test('an atomic append gives its versions or its conflicts, and its events are found by id', async (t) => {
+  const bank = (await clientFor(t, { profile: await cluster.tenant('bank') })).tenant('bank');
+  const occurredAt = '2026-03-01T09:30:00.000000001Z';
+  const transfer = (id) =>
+    bank.appendAtomic([
+      { stream: 'a', events: { ...event(id), occurredAt }, expectedVersion: 0 },
+      { stream: 'b', events: { ...event(id), occurredAt: new Date(5) } },
+      { stream: 'c', expectedVersion: 0 },
+    ]);
+  const { versions, token } = await transfer('t/1');
+  assert.deepEqual(versions, [1, 1, 0]);
+  await assert.rejects(transfer('t/2'), { conflicts: [{ stream: 'a', currentVersion: 1 }] });
+  await assert.rejects(
+    bank.appendAtomic([
+      { stream: 'a', events: event(3) },
+      { stream: 'b', events: undefined, expectedVersion: 1 },
+    ]),
+    { code: 'bad_request' },
+  );
+  assert.equal((await bank.event('a', 't/1', { token })).occurredAtText, occurredAt);
+  assert.deepEqual((await bank.event('b', 't/1')).occurredAt, new Date(5));
+  assert.equal(await bank.event('b', 't/2'), undefined);
+});

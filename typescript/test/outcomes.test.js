@@ -186,3 +186,44 @@ test("a save's first try, arriving after a reset, does not undo it", async (t) =
   assert.equal(await passOn(late), 200);
   assert.deepEqual(await real.positions.load('p'), reset);
 });
+
+const problem = (status, code) => ({ status, code, detail: code });
+const gives =
+  (...results) =>
+  ({ reply }) =>
+    reply(200, { results });
+const THREE = ['s', 's', 'other'].map((stream, i) => ({ stream, events: { id: `${i}`, data: 1 } }));
+
+test("a batch's failures are retried in order, and are definite only if no try may have written", async (t) => {
+  const [unknown, skipped, saved] = [
+    problem(504, 'outcome_unknown'),
+    problem(424, 'skipped'),
+    { status: 201, ...SAVED },
+  ];
+  for (const [steps, expected, sent] of [
+    [[gives(unknown, skipped, saved), saves], [4, 4, 4], '012 0 1'],
+    [[gives(unknown, skipped, saved), refuses(403, 'frozen')], ['outcome_unknown', 'skipped', 4], '012 0'],
+    [[gives(unknown, unknown, saved), refuses(403, 'frozen')], ['outcome_unknown', 'outcome_unknown', 4], '012 0'],
+    [
+      [unclear['a 504'], gives(problem(403, 'frozen'), skipped, saved)],
+      ['outcome_unknown', 'outcome_unknown', 4],
+      '012 012',
+    ],
+    [[unclear['a 504'], gives(problem(409, 'id_conflict'), skipped, saved)], ['id_conflict', 'skipped', 4], '012 012'],
+  ]) {
+    const { node, tenant } = await scripted(t, steps);
+    assert.deepEqual(
+      (await tenant.appendBatch(THREE)).map((result) => result.error?.code ?? result.version),
+      expected,
+    );
+    assert.equal(node.requests.map(({ body }) => body.match(/(?<="id":")\d/g).join('')).join(' '), sent);
+  }
+});
+
+test('an older node takes appends one by one, and its 404 does not say that an event is missing', async (t) => {
+  const { tenant } = await scripted(t, [
+    (call) => (call.url.endsWith('/events') ? saves(call) : call.refuse(404, 'not_found')),
+  ]);
+  assert.deepEqual(await Promise.all(['a', 'b'].map((stream) => tenant.append(stream, EVENT))), [SAVED, SAVED]);
+  await assert.rejects(tenant.event('a', 'a'), { code: 'not_found' });
+});

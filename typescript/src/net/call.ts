@@ -14,27 +14,38 @@ const LONGEST_PAUSE_MS = 500;
 /** What a node's `Retry-After` asks for. */
 const OVERLOAD_PAUSE_MS = 1000;
 
+/** `inDoubt` says whether another try may have written. */
+export type Answer = Reply & { inDoubt: boolean };
+
 /** One call, through as many tries at as many nodes as its deadline allows. */
 export class Call {
   readonly #nodes: Nodes;
   readonly #request: Request;
   readonly #timeoutMs: number;
-  readonly #done: (outcome: Reply | HawserError) => void;
-  readonly #began = performance.now();
+  readonly #done: (outcome: Answer | HawserError) => void;
+  readonly #began: number;
   readonly #tried: Node[] = [];
   #underWay: Exchange[] = [];
   #nextTryAt = 0;
   #patienceMs = 0;
   /** Whether a try that has ended may have written. */
-  #inDoubt = false;
+  #inDoubt: boolean;
   #untrusted = 0;
   #setback: HawserError | undefined;
 
-  constructor(nodes: Nodes, request: Request, timeoutMs: number, done: (outcome: Reply | HawserError) => void) {
+  constructor(nodes: Nodes, request: Request, timeoutMs: number, done: (outcome: Answer | HawserError) => void) {
     this.#nodes = nodes;
     this.#request = request;
     this.#timeoutMs = timeoutMs + (request.waitMs ?? 0);
     this.#done = done;
+    this.#began = request.earlier?.began ?? performance.now();
+    this.#inDoubt = request.earlier?.inDoubt ?? false;
+  }
+
+  start(): void {
+    const refusal = this.#request.earlier?.refusal;
+    if (refusal) this.#refused(refusal);
+    else this.tick(performance.now());
   }
 
   tick(now: number): void {
@@ -52,12 +63,16 @@ export class Call {
 
   fail(error: HawserError): void {
     const { method, provesUnwritten } = this.#request;
-    const unknown = method !== 'GET' && (this.#inDoubt || this.#underWay.some((exchange) => exchange.sent));
+    const unknown = method !== 'GET' && this.#mayHaveWritten;
     this.#end(unknown && !provesUnwritten?.(error) ? new OutcomeUnknownError(error) : error);
   }
 
+  get #mayHaveWritten(): boolean {
+    return this.#inDoubt || this.#underWay.some((exchange) => exchange.sent);
+  }
+
   #try(now: number): void {
-    const node = this.#nodes.choose(this.#tried);
+    const node = this.#nodes.choose(this.#tried, this.#request.appendsTo);
     const { waitMs = 0, body = '' } = this.#request;
     this.#patienceMs = SECOND_OPINION_MS + 3 * node.usualMs + waitMs / 2 + body.length / SLOW_LINK_BYTES_PER_MS;
     this.#nextTryAt = now + this.#patienceMs;
@@ -75,12 +90,18 @@ export class Call {
   #answered(reply: Reply): void {
     if (reply.status < 300) {
       for (const node of this.#tried.slice(0, this.#tried.indexOf(reply.node))) node.avoid();
-      this.#end(reply);
+      const { appendsTo } = this.#request;
+      if (appendsTo !== undefined && reply.leader) this.#nodes.noteLeader(appendsTo, reply.leader);
+      this.#end(Object.assign(reply, { inDoubt: this.#mayHaveWritten }));
       return;
     }
     const problem = parseProblem(reply.body as string);
     const refusal = problem ?? foreignRefusal(reply);
     this.#inDoubt ||= problem ? problem.code === 'outcome_unknown' : reply.status >= 500;
+    this.#refused(refusal);
+  }
+
+  #refused(refusal: HawserError): void {
     if (!refusal.retryable || refusal.code === 'disk_full') this.fail(refusal);
     else this.#retry((this.#setback = refusal));
   }
@@ -108,7 +129,7 @@ export class Call {
     }
   }
 
-  #end(outcome: Reply | HawserError): void {
+  #end(outcome: Answer | HawserError): void {
     for (const exchange of this.#underWay) exchange.cancel();
     this.#done(outcome);
   }

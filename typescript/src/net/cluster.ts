@@ -1,9 +1,8 @@
-import { HawserError, messageOf } from '../errors.js';
+import { HawserError, messageOf, OutcomeUnknownError } from '../errors.js';
 import type { ConnectOptions } from '../options.js';
 import { query } from '../paths.js';
 import { Access } from '../trust/access.js';
-import { Call } from './call.js';
-import type { Reply } from './exchange.js';
+import { Call, type Answer } from './call.js';
 import { FARTHEST_MS, TICK_MS } from './node.js';
 import { Nodes, type NodeList } from './nodes.js';
 import type { Request } from './request.js';
@@ -35,9 +34,9 @@ export class Cluster {
     void this.#discover();
   }
 
-  call(request: Request): Promise<Reply> {
+  call(request: Request): Promise<Answer> {
     return new Promise((resolve, reject) => {
-      if (this.#closed) throw closed();
+      if (this.#closed) throw request.earlier?.inDoubt ? new OutcomeUnknownError(closed()) : closed();
       const awaited = request !== LIST_NODES;
       if (awaited && this.#awaited++ === 0) this.#ticker.ref();
       const call = new Call(this.#nodes, request, this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS, (outcome) => {
@@ -47,7 +46,7 @@ export class Cluster {
         else resolve(outcome);
       });
       this.#calls.add(call);
-      call.tick(performance.now());
+      call.start();
     });
   }
 

@@ -7,9 +7,13 @@ import type { Request } from './request.js';
 export interface Reply {
   node: Node;
   status: number;
+  /** The header that names the leader, if the request had to be passed on. */
+  leader?: string | undefined;
   /** Still arriving, if it is an event stream. */
   body: string | Readable;
 }
+
+const LEADER = 'hawser-leader';
 
 /** One request to one node. It reports a reply or an error, once, unless it is cancelled first. */
 export class Exchange implements Dispatcher.DispatchHandlers {
@@ -19,6 +23,7 @@ export class Exchange implements Dispatcher.DispatchHandlers {
   connection: Connection | undefined;
   #report: ((outcome: Reply | Error) => void) | undefined;
   #status = 0;
+  #leader: string | undefined;
   #stream: Readable | undefined;
   readonly #chunks: Buffer[] = [];
 
@@ -52,9 +57,13 @@ export class Exchange implements Dispatcher.DispatchHandlers {
     this.sent = true;
   }
 
-  onHeaders(status: number, _headers: Buffer[], resume: () => void): boolean {
+  onHeaders(status: number, headers: Buffer[], resume: () => void): boolean {
     this.node.heard();
     this.#status = status;
+    const at = headers.findIndex(
+      (each, i) => i % 2 === 0 && each.length === LEADER.length && String(each).toLowerCase() === LEADER,
+    );
+    if (at >= 0) this.#leader = String(headers[at + 1]);
     if (this.request.endless && status === 200) {
       this.#stream = new Readable({ encoding: 'utf8', highWaterMark: 1 << 18, read: resume });
       this.#stream.once('close', this.cancel.bind(this));
@@ -73,7 +82,12 @@ export class Exchange implements Dispatcher.DispatchHandlers {
   onComplete(): void {
     this.node.release(this, !this.#stream);
     this.#stream?.push(null);
-    this.#tell({ node: this.node, status: this.#status, body: Buffer.concat(this.#chunks).toString() });
+    this.#tell({
+      node: this.node,
+      status: this.#status,
+      leader: this.#leader,
+      body: Buffer.concat(this.#chunks).toString(),
+    });
   }
 
   onError(error: Error): void {

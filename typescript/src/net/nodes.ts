@@ -6,6 +6,7 @@ import { Node } from './node.js';
 
 /** Requests are spread over so many nodes, so that a large cluster does not mean many cold connections. */
 const NODES_IN_USE = 8;
+const MOST_LEADERS = 100_000;
 
 export interface NodeList {
   nodes: { id: number; http: string; state: string }[];
@@ -20,6 +21,7 @@ export class Nodes implements Trust {
   /** Ids only rise, so a node up to this one that is not listed has been removed. */
   #highestId = 0;
   readonly #everListed = new Set<string>();
+  readonly #leaders = new Map<string, string>();
 
   constructor(access: Access) {
     this.#access = access;
@@ -46,9 +48,22 @@ export class Nodes implements Trust {
     );
   }
 
-  /** The least busy of the fittest nodes. Of those that answer, one that the call has tried less often comes first. */
-  choose(tried: readonly Node[]): Node {
+  /** Takes a node's word on where a tenant's appends should go. Only a node that is already known is ever called. */
+  noteLeader(tenant: string, header: string): void {
+    if (this.#leaders.size >= MOST_LEADERS) this.#leaders.clear();
+    const listed = this.#list?.nodes.find((node) => header === `${node.http}; scope=tenant`);
+    if (listed) this.#leaders.set(tenant, origin(listed.http));
+  }
+
+  /**
+   * For an append's first try, its tenant's leader if that is fit. Otherwise the least busy of the fittest nodes. Of
+   * those that answer, one that the call has tried less often comes first.
+   */
+  choose(tried: readonly Node[], tenant?: string): Node {
     const now = performance.now();
+    const address = tenant !== undefined && tried.length === 0 && this.#leaders.get(tenant);
+    const leader = address && this.#nodes.find((node) => node.origin === address);
+    if (leader && leader.rank(now) === 0) return leader;
     const cost = (node: Node) =>
       node.rank(now) + 4 * (tried.filter((each) => each === node).length + (node.down ? 2 : 0));
     let fittest: Node[] = [];

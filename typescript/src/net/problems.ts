@@ -1,17 +1,33 @@
-import { HawserError, VersionConflictError } from '../errors.js';
+import { HawserError, NoSuchEventError, VersionConflictError } from '../errors.js';
 import type { Reply } from './exchange.js';
+
+interface Problem {
+  code?: unknown;
+  detail?: unknown;
+  current_version?: number;
+  conflicts?: { stream: string; current_version: number }[];
+  served_by?: number;
+}
 
 /** Undefined if the text is not a node's refusal. */
 export function parseProblem(body: string): HawserError | undefined {
   try {
-    const problem = JSON.parse(body) as { code?: unknown; detail?: unknown; current_version?: number };
-    if (typeof problem.code !== 'string' || typeof problem.detail !== 'string') return undefined;
-    return problem.code === 'version_conflict'
-      ? new VersionConflictError(problem.detail, problem.current_version)
-      : new HawserError(problem.code, problem.detail);
+    return problemOf(JSON.parse(body) as object);
   } catch {
     return undefined;
   }
+}
+
+export function problemOf(json: object): HawserError | undefined {
+  const { code, detail, current_version, conflicts = [], served_by } = json as Problem;
+  if (typeof code !== 'string' || typeof detail !== 'string') return undefined;
+  if (code === 'not_found' && served_by !== undefined) return new NoSuchEventError(code, detail);
+  if (code !== 'version_conflict') return new HawserError(code, detail);
+  return new VersionConflictError(
+    detail,
+    current_version,
+    conflicts.map((each) => ({ stream: each.stream, currentVersion: each.current_version })),
+  );
 }
 
 /** An error that is not a node's, such as a proxy's. */

@@ -1,5 +1,13 @@
 import type { HawserError } from '../errors.js';
 
+/** What a batch has already done for a call. */
+export interface EarlierTry {
+  began: number;
+  /** Whether it may have written. */
+  inDoubt: boolean;
+  refusal?: HawserError | undefined;
+}
+
 export interface Request {
   /** Any but GET may write. */
   method: 'GET' | 'POST' | 'PUT' | 'DELETE';
@@ -14,6 +22,9 @@ export interface Request {
   repeat?: 'after-hanging-up' | 'never';
   /** Whether a refusal shows that no earlier try has written, or ever can. */
   provesUnwritten?: (refusal: HawserError) => boolean;
+  /** The tenant whose leader, if one is known, can serve it without passing it on. */
+  appendsTo?: string;
+  earlier?: EarlierTry | undefined;
   /** How long a healthy node may hold it. That is added to the deadline. */
   waitMs?: number;
   /** Whether it waits for events, and so must not take a connection from other calls. */

@@ -1,0 +1,88 @@
+import { HawserError, OutcomeUnknownError, VersionConflictError } from './errors.js';
+import type { Cluster } from './net/cluster.js';
+import { problemOf } from './net/problems.js';
+import type { EarlierTry } from './net/request.js';
+import { streamPath, tenantPath } from './paths.js';
+
+export interface Appended {
+  /** The version of the append's last event. */
+  version: number;
+  /** Give it to a read, at any node, to see this append or something later. */
+  token: string;
+  /** Whether every event was there already. That can be the work of this call's own first try. */
+  duplicate: boolean;
+  /** How many of the events were not there yet. */
+  written: number;
+}
+
+/** One stream's append, with its events encoded. */
+export interface Item {
+  stream: string;
+  events: string[];
+  expectedVersion: number | undefined;
+}
+
+type Result = Appended & { status: number };
+
+const fields = ({ events, expectedVersion }: Item) =>
+  `${expectedVersion === undefined ? '' : `"expected_version":${expectedVersion},`}"events":[${events.join()}]`;
+
+/** The body of a batch, or of an atomic append. */
+export function bodyOf(items: Item[]): string {
+  return `{"appends":[${items.map((item) => `{"stream":${JSON.stringify(item.stream)},${fields(item)}}`).join()}]}`;
+}
+
+export function sendOne(cluster: Cluster, tenant: string, item: Item, earlier?: EarlierTry): Promise<Appended> {
+  return cluster.json<Appended>({
+    method: 'POST',
+    path: `${streamPath(tenant, item.stream)}/events`,
+    body: `{${fields(item)}}`,
+    appendsTo: tenant,
+    earlier,
+    provesUnwritten: (refusal) =>
+      refusal.code === 'id_conflict' ||
+      (refusal instanceof VersionConflictError && (refusal.currentVersion ?? 0) > (item.expectedVersion ?? Infinity)),
+  });
+}
+
+/**
+ * Sends a batch, and returns each item's outcome. One that has not succeeded goes on as a call of its own, with the
+ * batch's deadline, once those before it on its stream have. This fails only if the whole batch does.
+ */
+export async function sendBatch(cluster: Cluster, tenant: string, items: Item[]): Promise<Promise<Appended>[]> {
+  const began = performance.now();
+  const reply = await cluster.call({
+    method: 'POST',
+    path: `${tenantPath(tenant)}/batch`,
+    body: bodyOf(items),
+    appendsTo: tenant,
+  });
+  const { results } = JSON.parse(reply.body as string) as { results: (Result | undefined)[] };
+  const open = new Map<string, Promise<Appended>>();
+  return items.map((item, place) => {
+    const result = results[place];
+    if (result && result.status < 300) {
+      const { version, token, duplicate, written } = result;
+      return Promise.resolve({ version, token, duplicate, written });
+    }
+    const refusal = problemOf(result ?? {});
+    const inDoubt = reply.inDoubt || !refusal || refusal.code === 'outcome_unknown';
+    const before = open.get(item.stream);
+    const outcome = before
+      ? before.then(
+          () => sendOne(cluster, tenant, item, { began, inDoubt }),
+          (cause: unknown) => Promise.reject(skipped(cause, inDoubt)),
+        )
+      : sendOne(cluster, tenant, item, { began, inDoubt, refusal });
+    open.set(item.stream, outcome);
+    return outcome;
+  });
+}
+
+function skipped(cause: unknown, inDoubt: boolean): HawserError {
+  return inDoubt && cause instanceof OutcomeUnknownError
+    ? cause
+    : new HawserError('skipped', 'not written, because an earlier append to its stream in this batch did not succeed', {
+        cause,
+      });
+}
