@@ -35,6 +35,7 @@ public abstract class Check implements Watcher {
                 new Freezes(world),
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
+                new BatchOrder(world),
                 new Landmarks(world), new BlockLandmarks(world), new WayBack(world),
                 new OnlyArchivedIsTrimmed(world), new WholeDirectory(world), new SteadyRows(world))
                 .forEach(world::watch);

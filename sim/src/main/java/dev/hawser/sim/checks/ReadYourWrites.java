@@ -72,6 +72,13 @@ final class ReadYourWrites extends Check {
         require(page.head() <= stream.size(), () -> call + " sees uncommitted version " + page.head());
 
         List<StoredEvent> seen = stream.subList(0, (int) page.head());
+        if (read.id() != null) {
+            List<StoredEvent> found = seen.stream().filter(event -> event.event().id().equals(read.id())).toList();
+            // The head is read after the id is sought.
+            require(page.events().equals(found) || (page.events().isEmpty() && found.getFirst().version() > least),
+                    () -> call + " finds " + page.events() + " for " + found);
+            return;
+        }
         List<StoredEvent> wanted = (read.backward() ? seen.reversed() : seen).stream()
                 .filter(event -> read.from() == 0
                         || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))

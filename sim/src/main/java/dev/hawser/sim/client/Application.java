@@ -11,6 +11,7 @@ import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 
 /** A program with a real {@link HawserClient}. The checks see what it asks and what it is told. */
 public final class Application {
@@ -34,18 +35,23 @@ public final class Application {
         Invocation call = new Invocation(world, io, request);
         world.trace(() -> "caller: " + call);
         world.tell(watcher -> watcher.invoked(call));
-        client.send(request, reply -> world.scheduler.after(0, () -> told(call, reply)));
+        List<Invocation> items = Invocation.itemsOf(request).stream().map(item -> new Invocation(world, io, item))
+                .toList();
+        items.forEach(item -> world.tell(watcher -> watcher.invoked(item)));
+        client.send(request, reply -> world.scheduler.after(0, () -> told(call, items, reply)));
         return call;
     }
 
-    private void told(Invocation call, Reply reply) {
+    private void told(Invocation call, List<Invocation> items, Reply reply) {
         world.trace(() -> "caller: " + call + " gives " + Words.of(reply));
         call.answer(reply);
+        Invocation.answerItems(items, reply);
         if (!(reply instanceof Reply.Failure)) {
             world.reach(Landmark.CALLER_SERVED);
         }
         if (!liars.haveRegainedSeat()) {
             world.tell(watcher -> watcher.returned(call, reply));
+            items.forEach(item -> world.tell(watcher -> watcher.returned(item, Objects.requireNonNull(item.reply()))));
         }
     }
 }

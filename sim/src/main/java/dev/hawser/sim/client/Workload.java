@@ -14,6 +14,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.world.Batches;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Invocation;
 import dev.hawser.sim.world.Landmark;
@@ -54,6 +55,7 @@ public final class Workload implements Watcher {
     private final Map<String, String> tokens = new HashMap<>();
     private final List<Retirements> profiles = new ArrayList<>(List.of(Retirements.NONE));
     private final Set<Program> idle = new HashSet<>();
+    private final Batches batches;
     private int tenants;
     private int events;
     private boolean stopped;
@@ -62,6 +64,7 @@ public final class Workload implements Watcher {
         this.world = world;
         this.operator = operator;
         dice = world.dice;
+        batches = new Batches(world, "cb");
         applications = new Applications(world);
         liars = applications.liars;
         world.watch(this);
@@ -260,10 +263,13 @@ public final class Workload implements Watcher {
     private void call(Program program) {
         if (!accounts.isEmpty()) {
             Account account = dice.pick(accounts);
-            program.application.call(switch (dice.nextInt(6)) {
+            program.application.call(switch (dice.nextInt(8)) {
                 case 0, 1 -> append(account, dice.oneIn(4));
                 case 2, 3 -> read(account, dice.oneIn(3));
                 case 4 -> new Transfers(world, "c" + ++events + "t").next(account.key, account.tenant);
+                case 5 -> batches.next(account.key, account.tenant, STREAMS, List.of());
+                case 6 -> Request.Read.byId(account.key, account.tenant, dice.pick(STREAMS),
+                        "c" + (events - dice.nextInt(4)), null);
                 default -> new Request.Feed(account.key, account.tenant, null,
                         dice.pick(Objects.requireNonNull(world.history.directory().tenant(account.tenant)).shards()
                                 .shards()),

@@ -12,6 +12,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Batches;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Dice;
@@ -52,6 +53,7 @@ public final class Clients implements Watcher {
     private final Operator operator;
     private final List<Account> accounts = new ArrayList<>();
     private final List<Account> revoked = new ArrayList<>();
+    private final Batches batches;
     private final int largestEvent;
     private final Transfers transfers;
     private int tenants;
@@ -62,6 +64,7 @@ public final class Clients implements Watcher {
         this.world = world;
         this.operator = operator;
         dice = world.dice;
+        batches = new Batches(world, "b");
         transfers = new Transfers(world, "t");
         // Large events are slow to simulate, and the only way to make a catch-up take several messages.
         largestEvent = dice.oneIn(40) ? 250_000 : 2000;
@@ -176,7 +179,9 @@ public final class Clients implements Watcher {
 
     private Request nextRequest(Account account) {
         String stream = dice.pick(STREAMS);
-        return switch (dice.nextInt(17)) {
+        return switch (dice.nextInt(20)) {
+            case 17, 18 -> batches.next(account.key, account.tenant, STREAMS, account.appends);
+            case 19 -> findEvent(account);
             case 0, 1, 2, 3, 4 -> append(account, stream, Request.Append.ANY_VERSION);
             case 5, 6 -> append(account, stream, account.versions.getOrDefault(stream, 0L));
             case 7, 8 -> account.appends.isEmpty() ? read(account.key, account, stream, null) : repeat(account);
@@ -259,6 +264,16 @@ public final class Clients implements Watcher {
     private Request.Read read(String key, Account account, String stream, @Nullable String token) {
         return new Request.Read(key, account.tenant, stream, dice.among(0, 0, 1, 3), dice.among(1, 3, 100),
                 dice.nextBoolean(), token);
+    }
+
+    /** It may be stored, on its way or refused. */
+    private Request.Read findEvent(Account account) {
+        if (account.appends.isEmpty()) {
+            return Request.Read.byId(account.key, account.tenant, STREAMS.getFirst(), "none", null);
+        }
+        Request.Append earlier = dice.oneIn(2) ? account.appends.getLast() : dice.pick(account.appends);
+        return Request.Read.byId(account.key, account.tenant, earlier.stream(), dice.pick(earlier.events()).id(),
+                dice.oneIn(2) ? recentToken(account) : null);
     }
 
     private @Nullable String recentToken(Account account) {

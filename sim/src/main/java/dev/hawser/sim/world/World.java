@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -160,6 +161,8 @@ public final class World {
         Call call = new Call(this, boot, request);
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
+        List<Call> items = Invocation.itemsOf(request).stream().map(item -> new Call(this, boot, item)).toList();
+        items.forEach(item -> tell(watcher -> watcher.asked(item)));
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
                 .open(request instanceof Request.Write append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
         boolean excused = history.mayBeMisled(boot, request);
@@ -167,8 +170,10 @@ public final class World {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             reservation.close();
             call.answer(reply);
+            Invocation.answerItems(items, reply);
             if (!excused && !history.mayBeMisled(boot, request)) {
                 tell(watcher -> watcher.answered(call, reply));
+                items.forEach(item -> tell(watcher -> watcher.answered(item, Objects.requireNonNull(item.reply()))));
                 scheduler.after(shape.linkNanos(), () -> then.accept(reply));
             }
         }));
