@@ -48,7 +48,7 @@ final class AppendRules {
             } else if (call.failedWith(ErrorCode.ID_CONFLICT)) {
                 checkIdConflict(append);
             } else if (!call.inconclusive() && !call.failedWith(ErrorCode.MISROUTED)
-                    && !call.failedWith(ErrorCode.FROZEN)) {
+                    && !call.failedWith(ErrorCode.FROZEN) && !call.failedWith(ErrorCode.SKIPPED)) {
                 violations.add(Rule.WRONG_REFUSAL, append);
             }
         }

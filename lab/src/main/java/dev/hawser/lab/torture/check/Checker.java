@@ -58,6 +58,7 @@ public final class Checker {
                     read.page().events().forEach(event -> gather(event, read.stream(), read.call()));
                 }
             }
+            case Line.Lookup lookup -> gatherLookup(lookup);
             case Line.Feed feed -> feed.events().forEach(event -> gather(event, feed));
             case Line.Handled batch -> batch.events().forEach(event -> gather(event,
                     new StreamName(batch.tenant(), Objects.requireNonNull(event.stream()).name()), batch.call()));
@@ -94,7 +95,27 @@ public final class Checker {
         }
     }
 
+    private void gatherLookup(Line.Lookup lookup) {
+        Seen found = lookup.event();
+        if (found == null ? lookup.due() : !found.item().id().equals(lookup.id())) {
+            violations.add(Rule.BAD_LOOKUP, lookup);
+        }
+        if (found != null) {
+            gather(found, lookup.stream(), lookup.call());
+        }
+    }
+
+    private void checkOrder(Line.Follows pair) {
+        long earlier = log(pair.stream()).versionOf(pair.earlierId());
+        long later = log(pair.stream()).versionOf(pair.id());
+        // Only the final audit is sure to have seen the earlier one.
+        if (later != 0 && (earlier == 0 ? history.finished() : earlier > later)) {
+            violations.add(Rule.BATCH_ORDER, pair, "are at versions", earlier, later);
+        }
+    }
+
     private void judge() {
+        history.all(Line.Follows.class).forEach(this::checkOrder);
         FenceRules fences = new FenceRules(history.all(Line.Fence.class), violations);
         FreezeRules freezes = new FreezeRules(history.all(Line.Freeze.class), violations);
         for (StreamLog log : logs.values()) {

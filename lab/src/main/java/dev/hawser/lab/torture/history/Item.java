@@ -2,6 +2,7 @@ package dev.hawser.lab.torture.history;
 
 import dev.hawser.api.Event;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An event, with checksums in place of its content. Items are equal if one is a retry of the other, whatever their metadata.
  *
  * @param sum of its type and payload
- * @param metadataSum 0 if it has none
+ * @param metadataSum of its metadata and its own time; 0 if it has neither
  */
 public record Item(String id, long sum, long metadataSum) {
     public static Item of(Event event) {
@@ -19,6 +20,7 @@ public record Item(String id, long sum, long metadataSum) {
         sum.update(event.data());
         CRC32C metadataSum = new CRC32C();
         metadataSum.update(event.metadata());
+        metadataSum.update(Objects.toString(event.occurredAt(), "").getBytes(StandardCharsets.UTF_8));
         return new Item(event.id(), sum.getValue(), metadataSum.getValue());
     }
 

@@ -67,6 +67,16 @@ public sealed interface Line {
 
     record Read(Call call, StreamName stream, Query query, @Nullable Page page) implements Line {}
 
+    /** An event that a batch has put after another of its stream, and that is sent in no other way. */
+    record Follows(StreamName stream, String earlierId, String id) implements Line {}
+
+    /**
+     * An answered read by id.
+     *
+     * @param due whether the event was acknowledged before the call, which has its token or none
+     */
+    record Lookup(Call call, StreamName stream, String id, boolean due, @Nullable Seen event) implements Line {}
+
     /** The streams of the tenants whose names start so, or only those of this name. */
     record Scope(String tenants, @Nullable String stream) {
         public boolean contains(StreamName name) {

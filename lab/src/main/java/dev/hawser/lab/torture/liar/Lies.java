@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** The false answers of one retired key. Thread-safe. */
 final class Lies {
@@ -46,6 +47,8 @@ final class Lies {
             case Request.Append append -> new Reply.Appended(
                     Math.max(append.expectedVersion(), 0) + append.events().size(), Line.FORGED_TOKEN,
                     append.events().size());
+            case Request.Batch batch -> new Reply.Batch(
+                    IntStream.range(0, batch.appends().size()).mapToObj(place -> answer(batch.item(place))).toList());
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, Line.FORGED_TOKEN, node);
             case Request.Feed feed -> new Reply.FeedPage(List.of(), feed.after(), false);
             case Request.Confirm confirm -> new Reply.Confirmation(confirm.knownMap(), List.of(), List.of());

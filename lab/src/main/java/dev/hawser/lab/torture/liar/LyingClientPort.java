@@ -64,7 +64,7 @@ final class LyingClientPort implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> answer(Request request) {
-        boolean data = request instanceof Request.Append || request instanceof Request.Read
+        boolean data = request instanceof Request.Write || request instanceof Request.Read
                 || request instanceof Request.Feed;
         if (lying.isDone() && (data || namesATenant(request))) {
             recorder.add(new Line.Overheard(recorder.now(), node, Call.Via.CLIENT, Lies.kindOf(request)));

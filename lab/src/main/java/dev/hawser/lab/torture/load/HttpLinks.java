@@ -49,7 +49,7 @@ final class HttpLinks implements AutoCloseable {
 
     Reply send(NodeSpec node, Request request, Duration limit) throws InterruptedException {
         HttpRequest.Builder message = switch (request) {
-            case Request.Append append -> to(node, HttpForms.target(append))
+            case Request.Write append -> to(node, HttpForms.target(append))
                     .POST(HttpRequest.BodyPublishers.ofByteArray(HttpForms.body(append)));
             case Request.Read read -> to(node, HttpForms.target(read));
             default -> throw new IllegalArgumentException("only appends and reads go over HTTP");

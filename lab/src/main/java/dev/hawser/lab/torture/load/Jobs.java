@@ -147,7 +147,7 @@ final class Jobs {
                 && failure.code() == ErrorCode.MISROUTED && caller.knows(failure.tryNode()) ? failure.tryNode() : 0;
     }
 
-    private static Via via(SplittableRandom random) {
+    static Via via(SplittableRandom random) {
         int roll = random.nextInt(100);
         return roll < 50 ? Via.CLIENT : roll < 94 ? Via.DIRECT : Via.HTTP;
     }

@@ -30,6 +30,7 @@ public final class Workload implements AutoCloseable {
     private static final int MOST_JOBS = 20_000;
     private static final int AUDITS_AT_ONCE = 64;
     private static final int LAST_RECEIPTS = 64;
+    private static final int JOBS_PER_BATCH = 16;
     private static final int JOBS_PER_TRESPASS = 20;
 
     private interface Task {
@@ -136,6 +137,9 @@ public final class Workload implements AutoCloseable {
 
     private void job(SplittableRandom random) throws InterruptedException {
         jobs.run(tenants.draw(random), random);
+        if (random.nextInt(JOBS_PER_BATCH) == 0) {
+            new BatchJobs(caller, jobs).run(() -> tenants.draw(random), random);
+        }
         if (random.nextInt(JOBS_PER_TRESPASS) == 0) {
             trespasser.run(random);
         }
