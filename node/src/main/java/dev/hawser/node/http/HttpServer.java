@@ -8,7 +8,6 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.lab.torture.load.Caller;
 import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.runtime.NodeContext;
@@ -224,7 +223,7 @@ public final class HttpServer implements AutoCloseable {
         private @Nullable String describeLeader(int leader, String tenantName) {
             Tenant tenant = directory.tenant(tenantName);
             String scope = tenant != null && tenant.shards().width() == 1 ? "tenant" : "stream";
-            return directory.topology().isMember(leader)
+            return directory.topology().hasNode(leader)
                     ? "https://" + directory.topology().node(leader).spec().http() + "; scope=" + scope
                     : null;
         }
