@@ -109,8 +109,7 @@ public final class History {
     /** The shard that a request is for, or null if it names none. */
     public @Nullable Integer shardOf(Request request) {
         return switch (request) {
-            case Request.Atomic atomic -> shardOf(atomic.tenant(), atomic.stream());
-            case Request.Append append -> shardOf(append.tenant(), append.stream());
+            case Request.Write write -> shardOf(write.tenant(), write.stream());
             case Request.Read read -> shardOf(read.tenant(), read.stream());
             case Request.Feed feed -> feed.shard();
             default -> null;
