@@ -16,7 +16,7 @@ interface Backend {
         STRANGER, KNOWN, MONITOR, ADMIN
     }
 
-    /** @param leader the value of the header that tells the caller of a better node to call, or null */
+    /** A reply, and the value of the header that names a better node to call, if there is one. */
     record Written(Reply reply, @Nullable String leader) {
         /** Throws the refusal, if there is one. */
         <R extends Reply> Response respond(Class<R> type, Function<R, Response> form) {

@@ -60,7 +60,9 @@ final class OldDisks extends Check {
     @Override
     public void answered(Call call, Reply reply) {
         Integer shard = history.shardOf(call.request);
-        if (shard != null && !(reply instanceof Reply.Failure) && call.boot.engine().replica(shard) != null) {
+        // A batch's results may all be refusals, and each of them comes here by itself.
+        if (shard != null && !(reply instanceof Reply.Failure || reply instanceof Reply.Batch)
+                && call.boot.engine().replica(shard) != null) {
             requireCaughtUp(call.boot, shard, "answers for");
         }
     }
