@@ -56,6 +56,10 @@ final class ScratchStore implements AutoCloseable {
         store.close();
         writer.close();
         background.close();
+        delete(folder);
+    }
+
+    static void delete(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
             for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(file);

@@ -2,9 +2,8 @@ package dev.hawser.storage.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
-/** Writes one region of a file from start to end, in large pieces. Numbers are little-endian. */
+/** Writes one region of a file from start to end, in large pieces. */
 public final class OutputBuffer {
     private static final int MOST_BYTES = 128 << 10;
 
@@ -15,19 +14,12 @@ public final class OutputBuffer {
     public OutputBuffer(Disk.Output output, long offset, long expectedBytes) {
         this.output = output;
         this.offset = offset;
-        this.buffer = ByteBuffer.allocate(Math.clamp(expectedBytes, 64, MOST_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+        this.buffer = ByteBuffer.allocate(Math.clamp(expectedBytes, 64, MOST_BYTES));
     }
 
     /** The file offset of the next byte. */
     public long position() {
         return offset + buffer.position();
-    }
-
-    public void put(long word) throws IOException {
-        if (buffer.remaining() < Long.BYTES) {
-            flush();
-        }
-        buffer.putLong(word);
     }
 
     public void put(ByteBuffer bytes) throws IOException {

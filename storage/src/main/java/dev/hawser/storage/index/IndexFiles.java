@@ -46,6 +46,7 @@ public final class IndexFiles {
     /** By level. Unless one is late the lowest goes first, since it removes the most files for the least work. */
     private final NavigableMap<Long, Merge> merges = new TreeMap<>();
     private final Map<Memtable, MemtableWriter> writers = new LinkedHashMap<>();
+    private final SortedRows.Room sortingRoom = new SortedRows.Room();
     private long writingBegan;
     /** The next step of each kind is late once {@link Index#wordsAdded} has passed these. */
     private volatile long writeDueAt = Long.MAX_VALUE;
@@ -135,7 +136,7 @@ public final class IndexFiles {
     boolean stepWrite(Memtable memtable, Supplier<Backlog> left) throws IOException {
         MemtableWriter writer = writers.remove(memtable); // A step that fails abandons it.
         if (writer == null && memtable.words() > 0) {
-            writer = new MemtableWriter(memtable, builders);
+            writer = new MemtableWriter(memtable, builders, writers.isEmpty() ? sortingRoom : new SortedRows.Room());
         }
         if (writer != null && !writer.step(stepWords)) {
             writers.put(memtable, writer);

@@ -8,7 +8,6 @@ import java.util.Objects;
 /** One index file, which never changes. It is mapped, so the operating system's cache decides which rows stay in memory. */
 final class IndexTable {
     final TableLayout layout;
-    final Parity parity;
     private final Disk disk;
     private final Disk.Mapping mapping;
     private final TableSection[] sections;
@@ -21,7 +20,7 @@ final class IndexTable {
             throw new IndexDamagedException(layout.name());
         }
         mapping = disk.map(layout.name());
-        parity = new Parity(disk, layout, mapping);
+        Parity parity = new Parity(disk, layout, mapping.bytes());
         sections = layout.kind().sections().stream()
                 .map(section -> new TableSection(layout, section, mapping, parity, secret))
                 .toArray(TableSection[]::new);

@@ -130,14 +130,14 @@ public final class Memtable {
         };
     }
 
-    TableBuilder.Rows inOrder(Section section) {
+    TableBuilder.Rows inOrder(Section section, SortedRows.Room room) {
         return switch (section) {
-            case POSITIONS -> positions.inOrder();
-            case IDS -> ids.inOrder();
-            case VERSIONS -> versions.inOrder();
-            case HEADS -> heads.inOrder();
-            case TENANTS -> tenants.inOrder();
-            case NAMES -> names.inOrder();
+            case POSITIONS -> positions.inOrder(room);
+            case IDS -> ids.inOrder(room);
+            case VERSIONS -> versions.inOrder(room);
+            case HEADS -> heads.inOrder(room);
+            case TENANTS -> tenants.inOrder(room);
+            case NAMES -> names.inOrder(room);
             default -> _ -> false;
         };
     }

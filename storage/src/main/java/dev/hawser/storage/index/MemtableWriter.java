@@ -11,13 +11,15 @@ final class MemtableWriter {
     final List<IndexTable> written = new ArrayList<>();
     private final Memtable memtable;
     private final TableBuilder.Source builders;
+    private final SortedRows.Room room;
     private final Stretches stretches;
     private TableBuilder builder;
     private long steps;
 
-    MemtableWriter(Memtable memtable, TableBuilder.Source builders) throws IOException {
+    MemtableWriter(Memtable memtable, TableBuilder.Source builders, SortedRows.Room room) throws IOException {
         this.memtable = memtable;
         this.builders = builders;
+        this.room = room;
         stretches = new Stretches(builders.nextId, memtable.positions.count());
         builder = memtable.positions.count() == 0
                 ? startKeys()
@@ -25,7 +27,7 @@ final class MemtableWriter {
     }
 
     private TableBuilder.Rows positions() {
-        TableBuilder.Rows rows = memtable.inOrder(Section.POSITIONS);
+        TableBuilder.Rows rows = memtable.inOrder(Section.POSITIONS, room);
         return sink -> rows.copyNext((words, at) -> {
             stretches.add(words[at]);
             sink.add(words, at);
@@ -35,7 +37,7 @@ final class MemtableWriter {
     private TableBuilder startKeys() throws IOException {
         return builders.start(TableLayout.Kind.KEYS, 0,
                 section -> section == Section.STRETCHES ? stretches.count() : memtable.count(section),
-                section -> section == Section.STRETCHES ? stretches : memtable.inOrder(section));
+                section -> section == Section.STRETCHES ? stretches : memtable.inOrder(section, room));
     }
 
     long steps() {

@@ -53,8 +53,8 @@ final class NewNames implements NameScan.Source {
     }
 
     /** Only once no more are added. */
-    TableBuilder.Rows inOrder() {
-        return new SortedRows(Section.NAMES, added, count.get());
+    TableBuilder.Rows inOrder(SortedRows.Room room) {
+        return new SortedRows(Section.NAMES, added, count.get(), room);
     }
 
     private NavigableSet<long[]> catchUp() {

@@ -4,6 +4,7 @@ import dev.hawser.storage.disk.Checksums;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * finds a row sees all that was written before it.
  *
  * <p>Rows join the hash table a batch at a time, so that their cache misses overlap. Readers go through the rest.
+ * Versions are seldom sought so soon, so their readers link them.
  */
 final class NewRows {
     static final int ROW_BITS = 24;
@@ -27,6 +29,10 @@ final class NewRows {
     private final int[] older;
     private final AtomicInteger count = new AtomicInteger();
     private final AtomicInteger linked = new AtomicInteger();
+    private final Semaphore linking = new Semaphore(1);
+    /** Stored, so that the compiler keeps the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long peeked;
 
     NewRows(Section section, int capacity) {
         this(section, new long[capacity * section.words], new int[Integer.highestOneBit(2 * capacity - 1)],
@@ -43,6 +49,7 @@ final class NewRows {
 
     /** An empty one in the same arrays. */
     NewRows recycle() {
+        linking.acquireUninterruptibly(); // For good, so that no late reader writes to them.
         Arrays.fill(cells, 0);
         return new NewRows(section, words, cells, older);
     }
@@ -63,13 +70,13 @@ final class NewRows {
     void publish() {
         int rows = count.getPlain() + 1;
         count.setRelease(rows);
-        if (rows % BATCH_ROWS == 0) {
+        if (rows % BATCH_ROWS == 0 && section != Section.VERSIONS) {
             link();
         }
     }
 
     void link() {
-        int end = count.getPlain();
+        int end = count.get();
         for (int row = linked.getPlain(); row < end; row++) {
             long hash = Checksums.mix(words[row * rowWords]);
             int cell = (int) hash & (cells.length - 1);
@@ -81,11 +88,33 @@ final class NewRows {
 
     /** The offset of the newest row with this first word, or a negative number. */
     int newest(long first) {
+        if (section == Section.VERSIONS && count.get() - linked.get() > BATCH_ROWS && linking.tryAcquire()) {
+            try {
+                link();
+            } finally {
+                linking.release();
+            }
+        }
         int end = linked.get();
         return search(first, count.get(), end);
     }
 
-    /** The same for the rows before the one at this offset. */
+    /**
+     * For each of some rows, the offset of the newest in its chain, which mostly has the same first word. No branch depends on
+     * what it reads, so the cache misses overlap. For the thread that adds, once it has linked all.
+     */
+    void guessNewest(long[] rows, int count, int[] offsets) {
+        for (int row = 0; row < count; row++) {
+            offsets[row] = ((cells[(int) Checksums.mix(rows[row * rowWords]) & (cells.length - 1)] & ROW_MASK) - 1)
+                    * rowWords;
+        }
+        for (int row = 0; row < count; row++) {
+            int at = offsets[row] & ~(offsets[row] >> 31);
+            peeked += words[at] + words[at + rowWords - 1];
+        }
+    }
+
+    /** As {@link #newest}, for the rows before the one at this offset. */
     int before(int at) {
         int end = linked.get();
         int row = at / rowWords;
@@ -116,7 +145,7 @@ final class NewRows {
     }
 
     /** Only once no more are added. */
-    TableBuilder.Rows inOrder() {
-        return new SortedRows(section, words, count.get());
+    TableBuilder.Rows inOrder(SortedRows.Room room) {
+        return new SortedRows(section, words, count.get(), room);
     }
 }

@@ -60,10 +60,7 @@ final class NewTenants {
     /** For the thread that adds. */
     void settle() {
         int end = count.getPlain();
-        // A pass of its own, so that the cache misses overlap.
-        for (int row = 0; row < end; row++) {
-            found[row] = rows.newest(waiting[row * WORDS]);
-        }
+        rows.guessNewest(waiting, end, found);
         long stamp = changes.writeLock();
         for (int row = 0, at = 0; row < end; row++, at += WORDS) {
             if (!joins(at, found[row]) && !joins(at, rows.newest(waiting[at]))) {
@@ -77,7 +74,7 @@ final class NewTenants {
     }
 
     private boolean joins(int at, int to) {
-        return to >= 0 && TenantRows.absorb(rows.words, to, waiting, at);
+        return to >= 0 && rows.words[to] == waiting[at] && TenantRows.absorb(rows.words, to, waiting, at);
     }
 
     /** Copies of the rows that have the key's first two words, and at least its third, in order. */
@@ -105,7 +102,7 @@ final class NewTenants {
     }
 
     /** Only once it has settled for the last time. */
-    TableBuilder.Rows inOrder() {
-        return rows.inOrder();
+    TableBuilder.Rows inOrder(SortedRows.Room room) {
+        return rows.inOrder(room);
     }
 }

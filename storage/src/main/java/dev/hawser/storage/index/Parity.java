@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -21,16 +24,14 @@ final class Parity {
 
     private final Disk disk;
     private final String file;
-    private final Disk.Mapping mapping;
     private final MemorySegment bytes;
     private final long start;
     private final int lineBytes;
     private final long stripeBytes;
 
-    Parity(Disk disk, TableLayout layout, Disk.Mapping mapping) {
+    Parity(Disk disk, TableLayout layout, MemorySegment bytes) {
         this.disk = disk;
-        this.mapping = mapping;
-        bytes = mapping.bytes();
+        this.bytes = bytes;
         file = layout.name();
         start = layout.sectionBytes();
         lineBytes = lineBytes(start);
@@ -46,24 +47,51 @@ final class Parity {
         return Math.ceilDiv(sectionBytes, LINES * line) * line;
     }
 
-    long stripes() {
-        return Math.ceilDiv(start, stripeBytes);
-    }
+    /** Sums a file's words as they are written. What is never written is zeros, and so is its parity. */
+    static final class Writer {
+        private final Disk.Output output;
+        private final long start;
+        private final int lineBytes;
+        private final long stripeBytes;
+        private final NavigableMap<Long, long[]> openStripes = new TreeMap<>();
 
-    /** It goes line by line, since the words of one column all compete for one set of the processor's cache. */
-    void write(long stripe, Disk.Output output) throws IOException {
-        long[] sum = new long[lineBytes / Long.BYTES];
-        long[] line = new long[sum.length];
-        long end = Math.min(start, (stripe + 1) * stripeBytes);
-        mapping.fetch(stripe * stripeBytes, end - stripe * stripeBytes);
-        for (long at = stripe * stripeBytes; at < end; at += lineBytes) {
-            int count = (int) Math.min(lineBytes, end - at) / Long.BYTES;
-            MemorySegment.copy(bytes, TableSection.WORD, at, line, 0, count);
-            for (int word = 0; word < count; word++) {
-                sum[word] ^= line[word];
-            }
+        Writer(Disk.Output output, TableLayout layout) {
+            this.output = output;
+            start = layout.sectionBytes();
+            lineBytes = lineBytes(start);
+            stripeBytes = (long) LINES * lineBytes;
         }
-        output.write(start + stripe * lineBytes, words(sum.length, word -> sum[(int) word]));
+
+        /** Writes the next words of a region that is being filled from {@code regionStart} on. */
+        void write(long regionStart, long offset, long[] words, int count, ByteBuffer scratch) throws IOException {
+            scratch.clear().asLongBuffer().put(words, 0, count);
+            output.write(offset, scratch.limit(count * Long.BYTES));
+            long at = offset;
+            for (int done = 0; done < count;) {
+                long[] sum = openStripes.computeIfAbsent(at / stripeBytes, _ -> new long[lineBytes / Long.BYTES]);
+                int column = (int) (at % lineBytes) / Long.BYTES;
+                int length = Math.min(count - done, sum.length - column);
+                for (int word = 0; word < length; word++) {
+                    sum[column + word] ^= words[done + word];
+                }
+                done += length;
+                at += (long) length * Long.BYTES;
+            }
+            // The region's first stripe may have other regions' words.
+            close(openStripes.subMap(regionStart / stripeBytes, false, at / stripeBytes, false));
+        }
+
+        void finish() throws IOException {
+            close(openStripes);
+        }
+
+        private void close(Map<Long, long[]> stripes) throws IOException {
+            for (Map.Entry<Long, long[]> stripe : stripes.entrySet()) {
+                long[] sum = stripe.getValue();
+                output.write(start + stripe.getKey() * lineBytes, words(sum.length, word -> sum[(int) word]));
+            }
+            stripes.clear();
+        }
     }
 
     /** Rewrites some words from the rest of their stripes, unless another thread has, and says if they now pass. */

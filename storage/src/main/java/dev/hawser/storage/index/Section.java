@@ -48,6 +48,16 @@ enum Section {
         return 0;
     }
 
+    void copy(long[] from, int at, long[] into, int to) {
+        int count = words;
+        if (count == 2) {
+            into[to] = from[at];
+            into[to + 1] = from[at + 1];
+        } else {
+            System.arraycopy(from, at, into, to, count);
+        }
+    }
+
     /** What a filter takes its bits from. Neighbouring keys differ only in their lowest bits. */
     long filterHash(long first) {
         return this == VERSIONS ? Checksums.mix(first) : first;

@@ -1,8 +1,5 @@
 package dev.hawser.storage.index;
 
-import dev.hawser.storage.disk.Checksums;
-import dev.hawser.storage.disk.Disk;
-import dev.hawser.storage.disk.OutputBuffer;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -10,10 +7,9 @@ import java.util.Arrays;
 final class SectionWriter implements TableBuilder.Sink {
     final Section section;
     private final TableLayout layout;
-    private final long seed;
     private final long buckets;
-    private final OutputBuffer bucketsOut;
-    private final OutputBuffer rowsOut;
+    private final CheckedOutput bucketsOut;
+    private final CheckedOutput rowsOut;
     /** The open bucket's filter, and then its first row. */
     private final long[] bucketWords = new long[TableLayout.FILTER_WORDS + 1];
     /** The last row, which may yet absorb the next. */
@@ -21,17 +17,17 @@ final class SectionWriter implements TableBuilder.Sink {
     private boolean holds;
     private long bucket;
     private long rows;
-    private long groupCheck;
 
-    SectionWriter(Disk.Output output, TableLayout layout, Section section, long secret) {
+    SectionWriter(Parity.Writer output, TableLayout layout, Section section, long secret) {
         this.layout = layout;
         this.section = section;
         held = new long[section.words];
-        seed = layout.seed(secret);
+        long seed = layout.seed(secret);
         buckets = layout.buckets(section);
         long rowsAt = layout.rowsAt(section);
-        bucketsOut = new OutputBuffer(output, layout.bucketsAt(section), rowsAt - layout.bucketsAt(section));
-        rowsOut = new OutputBuffer(output, rowsAt, layout.endOf(section) - rowsAt);
+        bucketsOut = new CheckedOutput(output, layout.bucketsAt(section), rowsAt, seed, bucketWords.length);
+        rowsOut = new CheckedOutput(output, rowsAt, layout.endOf(section), seed,
+                TableLayout.GROUP_ROWS * section.words);
     }
 
     @Override
@@ -61,25 +57,17 @@ final class SectionWriter implements TableBuilder.Sink {
     }
 
     private void putRow(long[] words, int at) throws IOException {
-        long check = rows % TableLayout.GROUP_ROWS == 0 ? seed + rowsOut.position() : groupCheck;
-        for (int word = 0; word < section.words; word++) {
-            rowsOut.put(words[at + word]);
-            check = Checksums.fold(check, words[at + word]);
-        }
-        groupCheck = check;
+        int to = rowsOut.at() + (int) (rows & (TableLayout.GROUP_ROWS - 1)) * section.words;
+        section.copy(words, at, rowsOut.words, to);
         if (++rows % TableLayout.GROUP_ROWS == 0) {
-            rowsOut.put(check);
+            rowsOut.endGroup();
         }
     }
 
     private void closeBucketsBefore(long next) throws IOException {
         for (; bucket < next; bucket++) {
-            long check = seed + bucketsOut.position();
-            for (long word : bucketWords) {
-                bucketsOut.put(word);
-                check = Checksums.fold(check, word);
-            }
-            bucketsOut.put(check);
+            System.arraycopy(bucketWords, 0, bucketsOut.words, bucketsOut.at(), bucketWords.length);
+            bucketsOut.endGroup();
             Arrays.fill(bucketWords, 0);
             bucketWords[TableLayout.FILTER_WORDS] = rows;
         }

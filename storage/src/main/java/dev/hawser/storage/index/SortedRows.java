@@ -1,75 +1,126 @@
 package dev.hawser.storage.index;
 
 import java.io.IOException;
+import java.util.Arrays;
 
-/** One section of a frozen memtable, in order of key. */
+/**
+ * One section of a frozen memtable, in order of key. Fetching rows from all over the memtable would cost a cache miss for each.
+ * So they are first dealt into parts that fit the processor's cache, and each part is sorted when its turn comes.
+ */
 final class SortedRows implements TableBuilder.Rows {
-    private static final int DIGIT_BITS = 11;
-    /** Two digits leave few rows tied by chance. */
-    private static final int FIRST_SHIFT = Long.SIZE - 2 * DIGIT_BITS;
+    private static final int PART_BITS = 5;
+    /** Two digits more leave few rows tied by chance. */
+    private static final int DIGIT_BITS = 8;
+    private static final int FIRST_SHIFT = Long.SIZE - PART_BITS - 2 * DIGIT_BITS;
     private static final long ROW_MASK = (1L << NewRows.ROW_BITS) - 1;
-    /** The rows lie all over the memtable. Fetched together, their cache misses overlap. */
-    private static final int FETCHED_ROWS = 64;
 
-    private final Section section;
-    private final long[] words;
-    /** The top of each row's first word, and the row's number. */
-    private final long[] order;
-    private final long[] fetched;
-    private int next;
+    /** Where the parts lie, for one section after another. New arrays of that size would soon have the collector mark the heap. */
+    static final class Room {
+        private long[] words = {};
 
-    SortedRows(Section section, long[] words, int count) {
-        this.section = section;
-        this.words = words;
-        fetched = new long[FETCHED_ROWS * section.words];
-        long[] keys = new long[count];
-        for (int row = 0; row < count; row++) {
-            keys[row] = ((words[row * section.words] ^ Long.MIN_VALUE) & ~ROW_MASK) | row;
-        }
-        long[] spare = new long[count];
-        order = radixSorted(keys, spare);
-        for (int from = 0, to = 1; from < count; from = to++) {
-            while (to < count && (order[to] ^ order[from]) >>> FIRST_SHIFT == 0) {
-                to++;
-            }
-            mergeSort(from, to, spare);
+        private long[] forWords(int count) {
+            words = words.length < count ? new long[count] : words;
+            return words;
         }
     }
 
-    private static long[] radixSorted(long[] keys, long[] spare) {
-        long[] from = keys;
-        long[] to = spare;
-        for (int shift = FIRST_SHIFT; shift < Long.SIZE; shift += DIGIT_BITS) {
-            int[] starts = new int[(1 << DIGIT_BITS) + 1];
-            for (long key : from) {
-                starts[digit(key, shift) + 1]++;
-            }
-            for (int digit = 1; digit < starts.length; digit++) {
-                starts[digit] += starts[digit - 1];
-            }
-            for (long key : from) {
-                to[starts[digit(key, shift)]++] = key;
-            }
-            long[] emptied = from;
-            from = to;
-            to = emptied;
+    private final Section section;
+    private final int rowWords;
+    private final long[] words;
+    /** By part, the number after that of its last row. */
+    private final int[] ends = new int[(1 << PART_BITS) + 1];
+    /** Of the open part: the top of each row's first word, and the row's number. */
+    private final long[] order;
+    private final long[] spare;
+    private int part;
+    private int partRows;
+    private int next;
+
+    SortedRows(Section section, long[] rows, int count, Room room) {
+        this.section = section;
+        rowWords = section.words;
+        words = room.forWords(rows.length);
+        for (int row = 0; row < count; row++) {
+            ends[partOf(rows[row * rowWords]) + 1]++;
         }
-        return from;
+        order = new long[Arrays.stream(ends).max().orElseThrow()];
+        spare = new long[order.length];
+        accumulate(ends);
+        deal(rows, count);
+    }
+
+    private void deal(long[] rows, int count) {
+        for (int at = 0; at < count * rowWords; at += rowWords) {
+            section.copy(rows, at, words, ends[partOf(rows[at])]++ * rowWords);
+        }
+    }
+
+    private static int partOf(long first) {
+        return (int) ((first ^ Long.MIN_VALUE) >>> (Long.SIZE - PART_BITS));
+    }
+
+    private static void accumulate(int[] counts) {
+        for (int i = 1; i < counts.length; i++) {
+            counts[i] += counts[i - 1];
+        }
+    }
+
+    @Override
+    public boolean copyNext(TableBuilder.Sink sink) throws IOException {
+        while (next == partRows) {
+            if (part == 1 << PART_BITS) {
+                return false;
+            }
+            sortNextPart();
+        }
+        sink.add(words, offset(order[next++]));
+        return true;
+    }
+
+    private void sortNextPart() {
+        int first = part == 0 ? 0 : ends[part - 1];
+        partRows = ends[part++] - first;
+        next = 0;
+        for (int row = 0; row < partRows; row++) {
+            order[row] = ((words[(first + row) * rowWords] ^ Long.MIN_VALUE) & ~ROW_MASK) | (first + row);
+        }
+        sortByDigit(order, spare, FIRST_SHIFT);
+        sortByDigit(spare, order, FIRST_SHIFT + DIGIT_BITS);
+        for (int from = 0, to = 1; from < partRows; from = to++) {
+            while (to < partRows && (order[to] ^ order[from]) >>> FIRST_SHIFT == 0) {
+                to++;
+            }
+            if (to - from > 1) {
+                mergeSort(from, to);
+            }
+        }
+    }
+
+    private void sortByDigit(long[] from, long[] to, int shift) {
+        int[] starts = new int[(1 << DIGIT_BITS) + 1];
+        for (int row = 0; row < partRows; row++) {
+            starts[digit(from[row], shift) + 1]++;
+        }
+        accumulate(starts);
+        for (int row = 0; row < partRows; row++) {
+            to[starts[digit(from[row], shift)]++] = from[row];
+        }
     }
 
     private static int digit(long key, int shift) {
         return (int) (key >>> shift) & ((1 << DIGIT_BITS) - 1);
     }
 
-    private void mergeSort(int from, int to, long[] spare) {
-        if (to - from < 2) {
-            return;
+    private void mergeSort(int from, int to) {
+        // Positions, versions and a stream's heads arrive in order.
+        int sorted = from + 1;
+        while (sorted < to && compare(order[sorted - 1], order[sorted]) <= 0) {
+            sorted++;
         }
-        int middle = (from + to) >>> 1;
-        mergeSort(from, middle, spare);
-        mergeSort(middle, to, spare);
-        // Positions and versions arrive in order.
-        if (compare(order[middle - 1], order[middle]) > 0) {
+        if (sorted < to) {
+            int middle = (from + to) >>> 1;
+            mergeSort(from, middle);
+            mergeSort(middle, to);
             System.arraycopy(order, from, spare, from, middle - from);
             for (int left = from, right = middle, at = from; left < middle; at++) {
                 order[at] = right == to || compare(spare[left], order[right]) <= 0 ? spare[left++] : order[right++];
@@ -78,33 +129,10 @@ final class SortedRows implements TableBuilder.Rows {
     }
 
     private int compare(long key, long other) {
-        return ((key ^ other) & ~ROW_MASK) != 0
-                ? Long.compareUnsigned(key, other)
-                : section.compare(words, offset(key), words, offset(other));
+        return section.compare(words, offset(key), words, offset(other));
     }
 
     private int offset(long key) {
-        return (int) (key & ROW_MASK) * section.words;
-    }
-
-    @Override
-    public boolean copyNext(TableBuilder.Sink sink) throws IOException {
-        if (next == order.length) {
-            return false;
-        }
-        if (next % FETCHED_ROWS == 0) {
-            fetch(Math.min(FETCHED_ROWS, order.length - next));
-        }
-        sink.add(fetched, next++ % FETCHED_ROWS * section.words);
-        return true;
-    }
-
-    private void fetch(int count) {
-        int rowWords = section.words;
-        for (int word = 0; word < rowWords; word++) {
-            for (int row = 0; row < count; row++) {
-                fetched[row * rowWords + word] = words[offset(order[next + row]) + word];
-            }
-        }
+        return (int) (key & ROW_MASK) * rowWords;
     }
 }

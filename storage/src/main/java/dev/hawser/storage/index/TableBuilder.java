@@ -38,7 +38,7 @@ final class TableBuilder {
                 Function<Section, Rows> source)
                 throws IOException {
             long[] room = kind.sections().stream().mapToLong(mostRows).toArray();
-            TableLayout layout = new TableLayout(kind, nextId++, rank, room, room.clone());
+            TableLayout layout = new TableLayout(kind, nextId++, rank, room, new long[room.length]);
             if (!state.hasRoomFor(layout.fileBytes())) {
                 throw new Disk.FullException("no room for " + layout.name());
             }
@@ -46,19 +46,15 @@ final class TableBuilder {
         }
     }
 
-    private static final int STRIPES_PER_STEP = 32;
-
     final TableLayout layout;
     private final Disk disk;
     private final long secret;
     private final Function<Section, Rows> source;
     private final Disk.Output output;
+    private final Parity.Writer parity;
     private final Iterator<Section> sections;
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
-    /** Once all rows are written. */
-    private @Nullable IndexTable table;
-    private long stripesDone;
     private long steps;
 
     private TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source)
@@ -69,6 +65,7 @@ final class TableBuilder {
         this.source = source;
         sections = layout.sections().iterator();
         output = disk.open(layout.name(), Disk.Access.CACHED);
+        parity = new Parity.Writer(output, layout);
     }
 
     long steps() {
@@ -93,7 +90,7 @@ final class TableBuilder {
                 if (!sections.hasNext()) {
                     return true;
                 }
-                writer = new SectionWriter(output, layout, sections.next(), secret);
+                writer = new SectionWriter(parity, layout, sections.next(), secret);
                 rows = source.apply(writer.section);
             }
             while (left > 0 && rows.copyNext(writer)) {
@@ -109,29 +106,17 @@ final class TableBuilder {
         return false;
     }
 
-    private @Nullable IndexTable finish() throws IOException {
-        if (table == null) {
-            output.resize(layout.fileBytes());
-            table = new IndexTable(disk, layout, secret);
-        }
-        long end = Math.min(table.parity.stripes(), stripesDone + STRIPES_PER_STEP);
-        while (stripesDone < end) {
-            table.parity.write(stripesDone++, output);
-        }
+    private IndexTable finish() throws IOException {
+        output.resize(layout.fileBytes());
+        parity.finish();
         output.sync();
-        if (stripesDone < table.parity.stripes()) {
-            return null;
-        }
         output.close();
         disk.syncFolder();
-        return table;
+        return new IndexTable(disk, layout, secret);
     }
 
     /** It may be called again. */
     void abandon() throws IOException {
-        if (table != null) {
-            table.close();
-        }
         output.close();
         disk.delete(layout.name());
     }

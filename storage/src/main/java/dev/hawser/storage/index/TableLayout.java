@@ -13,13 +13,13 @@ import java.util.regex.Pattern;
  * Rows come in fours, each four followed by a check.
  *
  * @param rank how many merges its rows have been through. For a file of positions, the id of the oldest file whose rows it has.
- * @param room by section, the rows that its buckets were made for
+ * @param room by section, the rows that there is room for. What is not used is a hole in the file.
  * @param rows by section, the rows that there are. A file of the first releases ends before {@link Section#OLD_NAMES}.
  */
 public record TableLayout(Kind kind, long id, long rank, long[] room, long[] rows) {
     /** Which sections a file has. */
     public enum Kind {
-        /** Of an earlier release. Each section takes all of its room. */
+        /** Of an earlier release. */
         OLD(Section.OLD_SLOTS, Section.OLD_NAMES), POSITIONS(Section.POSITIONS, Section.POSITIONS), KEYS(Section.IDS,
                 Section.NAMES);
 
@@ -82,7 +82,7 @@ public record TableLayout(Kind kind, long id, long rank, long[] room, long[] row
 
     long endOf(Section section) {
         long end = rowsAt(section)
-                + Math.ceilDiv(kind == Kind.OLD ? room(section) : rows(section), GROUP_ROWS) * groupBytes(section);
+                + Math.ceilDiv(room(section), GROUP_ROWS) * groupBytes(section);
         return Math.ceilDiv(end, BUCKET_BYTES) * BUCKET_BYTES;
     }
 
