@@ -21,7 +21,6 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
@@ -29,6 +28,7 @@ import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -41,6 +41,7 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -549,8 +550,7 @@ public final class Directory implements Membership {
     }
 
     @Override
-    public void expectTenants(Id128[] ids) {
-        NarrowTenants narrow = stateMachine.accounts.narrow;
-        ReadAhead.of(ids, 1, (id, _) -> narrow.peek(id));
+    public BitSet knownToBelong(Block block) {
+        return stateMachine.accounts.narrow.findAll(block);
     }
 }

@@ -155,7 +155,10 @@ final class Inbound {
             case Message.ForShard message -> {
                 return shards.receive(verified, message);
             }
-            case Message.Entries entries -> shards.host.blocks().take(verified, entries, this::dispatch);
+            case Message.Entries entries -> {
+                shards.host.blocks().take(verified, entries, this::dispatch);
+                gate.recycle(entries.block());
+            }
             case Message.BlockAck ack -> shards.host.blocks().onAck(verified, ack);
             case Message.Deltas deltas -> {
                 return sync.onDeltas(from, deltas.deltas());

@@ -88,9 +88,6 @@ public interface Store extends StoreReads, AutoCloseable {
 
     Trims trims();
 
-    /** A hint that these shards are about to {@link #commit}. */
-    void expectCommits(int[] shards);
-
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);
 

@@ -1,6 +1,9 @@
 package dev.hawser.directory.accounts;
 
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Block;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -13,7 +16,7 @@ public final class NarrowTenants {
     private static final int ID = 1;
     private static final int NAME = 3;
     private static final int ROW_WORDS = 8;
-    private static final int MOST_NAME_CHARS = (ROW_WORDS - NAME) * Long.BYTES;
+    private static final int MOST_NAME_BYTES = (ROW_WORDS - NAME) * Long.BYTES;
     /** They take 8 MiB. */
     private static final int MOST_TENANTS = 87_000;
 
@@ -21,35 +24,60 @@ public final class NarrowTenants {
     private int count;
 
     public boolean contains(int shard, Id128 id, String name) {
+        byte[] text = name.getBytes(StandardCharsets.UTF_8);
         AtomicLongArray seen = rows;
-        int at = find(seen, id.high(), id.low());
-        if (at < 0 || seen.get(at + HEAD) != head(shard, name)) {
+        return matches(seen, find(seen, id.high(), id.low()), shard, text, 0, text.length);
+    }
+
+    /** The entries whose shard, tenant's id and name it {@link #contains}. */
+    public BitSet findAll(Block block) {
+        AtomicLongArray seen = rows;
+        // A pass of its own, so that the rows' cache misses overlap.
+        long[] occupied = new long[block.size()];
+        for (int entry = 0; entry < occupied.length; entry++) {
+            int at = home(seen, block.tenantLow(entry));
+            occupied[entry] = seen.getPlain(at + HEAD) | seen.getPlain(at + ROW_WORDS - 1);
+        }
+        BitSet found = new BitSet(occupied.length);
+        for (int entry = 0; entry < occupied.length; entry++) {
+            if (occupied[entry] != 0 && matches(seen, find(seen, block.tenantHigh(entry), block.tenantLow(entry)),
+                    block.shard(entry), block.bytes(), block.tenantAt(entry), block.tenantEnd(entry))) {
+                found.set(entry);
+            }
+        }
+        return found;
+    }
+
+    private static boolean matches(AtomicLongArray in, int at, int shard, byte[] name, int from, int to) {
+        if (at < 0 || in.get(at + HEAD) != head(shard, to - from)) {
             return false;
         }
-        for (int i = 0; i < name.length(); i++) {
-            if (name.charAt(i) != (seen.get(at + NAME + i / Long.BYTES) >>> (i * Byte.SIZE) & 0xff)) {
+        for (int word = 0; from + word * Long.BYTES < to; word++) {
+            if (in.get(at + NAME + word) != word(name, from + word * Long.BYTES, to)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Reads the id's row, and returns any number. */
-    public long peek(Id128 id) {
-        AtomicLongArray seen = rows;
-        int at = home(seen, id.low());
-        return seen.get(at) + seen.get(at + ROW_WORDS - 1);
+    private static long word(byte[] name, int from, int end) {
+        long word = 0;
+        for (int at = from; at < Math.min(end, from + Long.BYTES); at++) {
+            word = word << Byte.SIZE | (name[at] & 0xff);
+        }
+        return word;
     }
 
     public void add(int shard, Id128 id, String name) {
+        byte[] text = name.getBytes(StandardCharsets.UTF_8);
         // A count that is read too low only takes the lock for nothing.
-        if (count < MOST_TENANTS && name.length() <= MOST_NAME_CHARS && name.chars().allMatch(each -> each <= 0xff)) {
+        if (count < MOST_TENANTS && text.length <= MOST_NAME_BYTES) {
             long[] row = new long[ROW_WORDS];
-            row[HEAD] = head(shard, name);
+            row[HEAD] = head(shard, text.length);
             row[ID] = id.high();
             row[ID + 1] = id.low();
-            for (int i = 0; i < name.length(); i++) {
-                row[NAME + i / Long.BYTES] |= (long) name.charAt(i) << (i * Byte.SIZE);
+            for (int word = 0; word * Long.BYTES < text.length; word++) {
+                row[NAME + word] = word(text, word * Long.BYTES, text.length);
             }
             add(row);
         }
@@ -64,8 +92,8 @@ public final class NarrowTenants {
         }
     }
 
-    private static long head(int shard, String name) {
-        return (long) shard << Integer.SIZE | (name.length() + 1L);
+    private static long head(int shard, int nameBytes) {
+        return (long) shard << Integer.SIZE | (nameBytes + 1L);
     }
 
     private static AtomicLongArray doubled(AtomicLongArray from) {

@@ -73,6 +73,7 @@ public final class Gate {
     }
 
     private final Map<Integer, Shared> sharedByPeer = new ConcurrentHashMap<>();
+    private final SpareArrays spareArrays = new SpareArrays();
     private final int self;
     private final Membership membership;
     private final Proofs proofs;
@@ -94,7 +95,8 @@ public final class Gate {
         }
         Frame frame;
         try {
-            frame = Frame.read(new WireReader(bytes), () -> rejections.count(from.node(), Rejection.UNKNOWN_MESSAGE));
+            frame = Frame.read(new WireReader(bytes), spareArrays::take,
+                    () -> rejections.count(from.node(), Rejection.UNKNOWN_MESSAGE));
         } catch (MalformedException e) {
             return refuse(from, Rejection.MALFORMED);
         }
@@ -118,6 +120,11 @@ public final class Gate {
             }
         }
         return passed;
+    }
+
+    /** Call it once an admitted block's entries have all been stored or expanded. Its bytes are then gone. */
+    public void recycle(Block block) {
+        spareArrays.give(block.takeBytes());
     }
 
     private Shared sharedWith(int node) {
@@ -269,14 +276,10 @@ public final class Gate {
     private Verified screen(Peer from, Message.Entries entries, boolean costSignature, Shared shared) {
         Block block = entries.block();
         BitSet skipped = entries.skipped();
-        Id128[] tenants = new Id128[block.size()];
-        for (int entry = 0; entry < block.size(); entry++) {
-            tenants[entry] = block.tenantId(entry);
-        }
-        membership.expectTenants(tenants);
+        BitSet belonging = membership.knownToBelong(block);
         int first = skipped.nextClearBit(0);
         for (int entry = first; entry < block.size(); entry++) {
-            Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
+            Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared, belonging);
             if (rejection != null) {
                 refuse(from, rejection, costSignature && entry == first);
                 skipped.set(entry);
@@ -285,9 +288,10 @@ public final class Gate {
         return new Verified(from, entries, null, costSignature && !skipped.get(first), shared);
     }
 
-    private @Nullable Rejection checkEntry(Block block, int entry, Shared shared) {
+    private @Nullable Rejection checkEntry(Block block, int entry, Shared shared, BitSet belonging) {
+        long termToCheck = belonging.get(entry) ? 0 : block.term(entry);
         Rejection outsider = shared.check(block.shard(entry));
-        return outsider != null ? outsider : Claim.check(block, entry, membership, block.term(entry));
+        return outsider != null ? outsider : Claim.check(block, entry, membership, termToCheck);
     }
 
     /** As {@link #checkAppend}. That the entries form one chain of one term is in a run's encoding. */

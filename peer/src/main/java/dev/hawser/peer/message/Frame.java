@@ -69,6 +69,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One network write to one peer: the messages of all shards that the two share. */
@@ -89,16 +90,16 @@ public record Frame(Hash cluster, List<Message> messages) {
 
     /** Refuses a frame that holds a kind of message which this release does not know. */
     public static Frame read(WireReader in) {
-        return read(in, () -> {
+        return read(in, byte[]::new, () -> {
             throw new MalformedException("unknown message");
         });
     }
 
     /** Leaves out each message of a kind that this release does not know, and runs {@code unknown} for it. */
-    public static Frame read(WireReader in, Runnable unknown) {
+    public static Frame read(WireReader in, IntFunction<byte[]> blockArrays, Runnable unknown) {
         WireReader.require(in.u8() == FORMAT, "unknown frame format");
         Hash cluster = Hash.read(in);
-        FrameEntries entries = new FrameEntries(cluster);
+        FrameEntries entries = new FrameEntries(cluster, blockArrays);
         int count = in.smallNumber();
         WireReader.require(count <= MAX_MESSAGES, "list too long");
         List<Message> messages = new ArrayList<>(count);

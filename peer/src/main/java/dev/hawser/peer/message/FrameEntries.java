@@ -8,15 +8,18 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.WireReader;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one frame's entries, and stops once they weigh more than any honest frame's, whatever their bytes. */
 final class FrameEntries implements Function<WireReader, Entry> {
     private final Hash cluster;
+    private final IntFunction<byte[]> blockArrays;
     private long weight;
     private @Nullable Seal lastSeal;
 
-    FrameEntries(Hash cluster) {
+    FrameEntries(Hash cluster, IntFunction<byte[]> blockArrays) {
+        this.blockArrays = blockArrays;
         this.cluster = cluster;
     }
 
@@ -27,7 +30,7 @@ final class FrameEntries implements Function<WireReader, Entry> {
     }
 
     Block readBlock(WireReader in) {
-        Block block = Block.read(cluster, in);
+        Block block = Block.read(cluster, in, blockArrays);
         weigh(block.weight());
         return block;
     }

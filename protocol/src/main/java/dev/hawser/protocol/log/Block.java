@@ -165,6 +165,12 @@ public final class Block {
         return Hash.at(rows, entry * WORDS + PREVIOUS);
     }
 
+    /** Whether the entry's previous hash has these words. */
+    public boolean follows(int entry, long a, long b, long c, long d) {
+        int at = entry * WORDS + PREVIOUS;
+        return rows[at] == a && rows[at + 1] == b && rows[at + 2] == c && rows[at + 3] == d;
+    }
+
     /** Copies the entry's previous hash, its owner tag and its body's digest: twelve words. */
     public void copyDigests(int entry, long[] to) {
         System.arraycopy(rows, entry * WORDS + PREVIOUS, to, 0, 3 * MerkleTree.WORDS);

@@ -4,7 +4,9 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +72,8 @@ public interface Membership {
 
     int shardCount();
 
-    /** A hint that {@link #belongs} is about to be asked of these tenants. */
-    void expectTenants(Id128[] ids);
+    /** Some of the entries for whose every stream {@link #belongs} holds: those that are quick to tell. */
+    BitSet knownToBelong(Block block);
 
     default boolean belongs(int shard, UnsequencedAppend unsequenced) {
         return belongs(shard, unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream());

@@ -108,11 +108,6 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void expectCommits(int[] shards) {
-        store.expectCommits(shards);
-    }
-
-    @Override
     public void append(SealedBatch batch) {
         record(batch);
         store.append(batch);

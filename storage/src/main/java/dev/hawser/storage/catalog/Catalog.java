@@ -51,7 +51,7 @@ public final class Catalog {
 
     public final Hash cluster;
     public final GarbageEstimator garbageEstimator;
-    public final RunMemory runMemory;
+    public final PendingRuns pendingRuns;
     /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
     private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
@@ -59,12 +59,12 @@ public final class Catalog {
     private int nextIncarnation;
 
     public Catalog(Hash cluster, Image image, StoreSettings settings) {
-        runMemory = new RunMemory(settings.runSummaryBytes());
+        pendingRuns = new PendingRuns(settings.runSummaryBytes());
         this.cluster = cluster;
         garbageEstimator = new GarbageEstimator(image.garbageEstimator);
         directoryRecords = new ArrayList<>(image.directoryRecords);
         nextIncarnation = image.nextIncarnation;
-        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica, runMemory)));
+        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica, pendingRuns)));
     }
 
     public synchronized Image image(long address) {
@@ -111,7 +111,7 @@ public final class Catalog {
     public StoredReplica adopt(int shard, int incarnation) {
         StoredReplica replica = replica(shard);
         if (replica == null || replica.incarnation != incarnation) {
-            replica = StoredReplica.empty(cluster, shard, incarnation, runMemory);
+            replica = StoredReplica.empty(cluster, shard, incarnation, pendingRuns);
             put(shard, replica);
             nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
         }
@@ -124,9 +124,17 @@ public final class Catalog {
 
     /** {@code end} is the address after the run's record. */
     public void add(StoredReplica replica, BatchSummary batch, long end) {
-        int firstSample = garbageEstimator.count();
-        replica.add(new StoredReplica.Pending(batch, firstSample, garbageEstimator.claim(end, replica.incarnation)),
-                garbageEstimator);
+        addSlot(replica, pendingRuns.hold(batch), end);
+    }
+
+    /** The same for one entry, from one of some {@link dev.hawser.storage.index.Summaries}. */
+    public void add(StoredReplica replica, long index, long[] summaries, int at, long end) {
+        addSlot(replica, pendingRuns.hold(index, summaries, at), end);
+    }
+
+    private void addSlot(StoredReplica replica, int slot, long end) {
+        pendingRuns.claimed(slot, garbageEstimator.count(), garbageEstimator.claim(end, replica.incarnation));
+        replica.add(slot, garbageEstimator);
     }
 
     public void lostData() {

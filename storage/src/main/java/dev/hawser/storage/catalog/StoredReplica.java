@@ -1,9 +1,9 @@
 package dev.hawser.storage.catalog;
 
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.Store;
@@ -13,9 +13,10 @@ import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
@@ -23,8 +24,16 @@ public final class StoredReplica {
     /** An address at which there is never a record. */
     public static final long NOWHERE = 0;
 
-    /** Of {@link #peek}. */
-    public static final int DEPTHS = 4;
+    
+    /** Takes each run as it commits. */
+    public interface Commits {
+        void run(StoredReplica replica, BatchSummary batch);
+
+        /** A run of one entry, as one of some {@link dev.hawser.storage.index.Summaries}. The words will be used again. */
+        default void entry(StoredReplica replica, long index, long[] summaries, int at) {
+            run(replica, BatchSummary.of(index, summaries, at));
+        }
+    }
 
     /** An uncommitted run, and the samples of the {@link GarbageEstimator} that it claimed. */
     public record Pending(BatchSummary batch, int firstSample, int endSample) {
@@ -72,7 +81,8 @@ public final class StoredReplica {
 
     public final int shard;
     public final int incarnation;
-    private final BatchQueue tail;
+    private final PendingRuns runs;
+    private final BatchQueue tail = new BatchQueue();
     /** Numbers and not a position, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
     private long committedTerm;
@@ -93,8 +103,8 @@ public final class StoredReplica {
     /** As a start would report it, so that it can be written again if its record is damaged. */
     public HardState hardState = HardState.LOST;
 
-    StoredReplica(Image image, RunMemory memory) {
-        tail = new BatchQueue(memory);
+    StoredReplica(Image image, PendingRuns runs) {
+        this.runs = runs;
         shard = image.shard;
         incarnation = image.incarnation;
         setCommitted(image.committed);
@@ -103,19 +113,24 @@ public final class StoredReplica {
         hardStateAt = image.hardStateAt;
         lostData = image.lostData;
         start = image.start;
-        image.tail.forEach(tail::add);
+        for (Pending pending : image.tail) {
+            tail.add(runs.hold(pending.batch));
+            runs.claimed(tail.last(), pending.firstSample, pending.endSample);
+        }
     }
 
-    static StoredReplica empty(Hash cluster, int shard, int incarnation, RunMemory memory) {
+    static StoredReplica empty(Hash cluster, int shard, int incarnation, PendingRuns runs) {
         return new StoredReplica(
                 new Image(shard, incarnation, LogPosition.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
                         false, List.of(), Start.ORIGIN),
-                memory);
+                runs);
     }
 
     public Image image() {
-        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, tail.toList(),
-                start);
+        List<Pending> pending = tail.isEmpty()
+                ? List.of()
+                : IntStream.range(0, tail.size()).map(tail::get).mapToObj(runs::pending).toList();
+        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, pending, start);
     }
 
     public synchronized LogPosition committed() {
@@ -207,7 +222,7 @@ public final class StoredReplica {
         if (index == committedIndex) {
             return committed();
         }
-        BatchSummary batch = tail.holding(index);
+        BatchSummary batch = holding(index);
         return batch != null && batch.lastIndex() == index ? batch.location(index).position() : null;
     }
 
@@ -215,69 +230,136 @@ public final class StoredReplica {
         return canTake(first.index(), first.term(), first.header().previous());
     }
 
-    public boolean canTake(long index, long term, Hash previous) {
+    /** The same, with no object if the entry follows the log's last. */
+    public boolean canTake(Block block, int entry) {
+        long index = block.index(entry);
+        long term = block.term(entry);
         if (index - 1 == committedIndex) {
-            return term >= committedTerm && previous.equals(committedHash());
+            return term >= committedTerm
+                    && block.follows(entry, committedHashA, committedHashB, committedHashC, committedHashD);
+        } else if (!tail.isEmpty() && index - 1 == runs.lastIndex(tail.last())) {
+            long[] words = runs.words(tail.last());
+            int at = PendingRuns.at(tail.last());
+            return term >= Location.term(words, at)
+                    && block.follows(entry, words[at], words[at + 1], words[at + 2], words[at + 3]);
         }
+        return canTake(index, term, block.previous(entry));
+    }
+
+    private boolean canTake(long index, long term, Hash previous) {
         LogPosition before = runEnd(index - 1);
         return before != null && term >= before.term() && previous.equals(before.hash());
     }
 
     /** Adds a run in place of those from its first index on, which the census is told of. */
-    synchronized void add(Pending pending, GarbageEstimator garbageEstimator) {
-        while (!tail.isEmpty() && tail.last().batch.firstIndex() >= pending.batch.firstIndex()) {
-            garbageEstimator.replaced(tail.removeLast());
+    synchronized void add(int slot, GarbageEstimator garbageEstimator) {
+        while (!tail.isEmpty() && runs.firstIndex(tail.last()) >= runs.firstIndex(slot)) {
+            removeLastRun(garbageEstimator);
         }
-        tail.add(pending);
+        tail.add(slot);
+    }
+
+    private void removeLastRun(GarbageEstimator garbageEstimator) {
+        garbageEstimator.replaced(runs.pending(tail.last()));
+        runs.release(tail.removeLast());
     }
 
     /** Its last uncommitted run is damaged. It may have acked that, so it counts as empty. */
     public synchronized void loseLastRun(GarbageEstimator garbageEstimator) {
-        garbageEstimator.replaced(tail.removeLast());
+        removeLastRun(garbageEstimator);
         lostData();
     }
 
-    /** The first few spilled runs that begin by this index. */
-    public synchronized List<BatchSummary> spilled(long through, int most) {
-        return tail.spilled(through, most);
+    /** The first few spilled runs. */
+    public synchronized List<BatchSummary> spilled(int most) {
+        List<BatchSummary> found = new ArrayList<>();
+        for (int at = 0; at < tail.size() && found.size() < most; at++) {
+            if (runs.isSpilled(tail.get(at))) {
+                found.add(runs.batch(tail.get(at)));
+            }
+        }
+        return found;
     }
 
+    /** This index, or the one before a spilled run that begins by then. For the recorder. */
+    public long unspilledThrough(long index) {
+        for (int at = 0; at < tail.size() && runs.firstIndex(tail.get(at)) <= index; at++) {
+            if (runs.isSpilled(tail.get(at))) {
+                return runs.firstIndex(tail.get(at)) - 1;
+            }
+        }
+        return index;
+    }
+
+    /** Puts a run's summary in the place of its spilled one, unless that run has been replaced. */
     public synchronized void restore(BatchSummary whole) {
-        tail.restore(whole);
+        int slot = slotOf(whole.firstIndex());
+        if (slot >= 0 && runs.isSpilled(slot) && runs.batch(slot).address() == whole.address()) {
+            runs.replace(slot, whole);
+        }
+    }
+
+    private @Nullable BatchSummary holding(long index) {
+        int slot = slotOf(index);
+        return slot < 0 ? null : runs.batch(slot);
+    }
+
+    /** Of the uncommitted run that holds an entry, or -1. */
+    private int slotOf(long index) {
+        for (int low = 0, high = tail.size() - 1; low <= high;) {
+            int middle = (low + high) >>> 1;
+            int slot = tail.get(middle);
+            if (index < runs.firstIndex(slot)) {
+                high = middle - 1;
+            } else if (index > runs.lastIndex(slot)) {
+                low = middle + 1;
+            } else {
+                return slot;
+            }
+        }
+        return -1;
     }
 
     /** The uncommitted run that holds an entry, or null. */
     public synchronized @Nullable BatchSummary pending(long index) {
-        return tail.holding(index);
+        return holding(index);
     }
 
     /** Gives back the memory of a replica that is gone. */
     synchronized void forgetTail() {
         while (!tail.isEmpty()) {
-            tail.removeLast();
+            runs.release(tail.removeLast());
         }
     }
 
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
-    public void commit(long index, BiConsumer<StoredReplica, BatchSummary> indexer) {
-        while (!tail.isEmpty()) {
-            BatchSummary batch = tail.first().batch;
-            if (batch.lastIndex() > index) {
-                return;
+    public void commit(long index, Commits indexer) {
+        while (!tail.isEmpty() && runs.lastIndex(tail.first()) <= index) {
+            int slot = tail.first();
+            if (runs.isFlat(slot)) {
+                indexer.entry(this, runs.firstIndex(slot), runs.words(slot), PendingRuns.at(slot));
+            } else {
+                indexer.run(this, runs.batch(slot));
             }
-            indexer.accept(this, batch);
-            commitFirst(batch);
+            commitFirst(slot);
         }
     }
 
-    private synchronized void commitFirst(BatchSummary batch) {
-        Location last = batch.location(batch.lastIndex());
-        tail.removeFirst();
-        setCommitted(last.position());
-        committedAt = last.address();
-        if (batch.isControl()) {
+    private synchronized void commitFirst(int slot) {
+        long[] words = runs.words(slot);
+        int at = PendingRuns.at(slot);
+        committedIndex = runs.lastIndex(slot);
+        committedTerm = Location.term(words, at);
+        committedHashA = words[at];
+        committedHashB = words[at + 1];
+        committedHashC = words[at + 2];
+        committedHashD = words[at + 3];
+        committedAt = Location.address(words, at);
+        if (runs.isControl(slot)) {
             controlAt = committedAt;
         }
+        tail.removeFirst();
+        runs.release(slot);
     }
 
     /** For an entry of a spilled run, the location is that of the run's last, which is in the same record. */
@@ -289,7 +371,7 @@ public final class StoredReplica {
     public @Nullable Location locate(long index, Index committedEntries, boolean mayWait) {
         synchronized (this) {
             if (index > committedIndex) {
-                BatchSummary batch = tail.holding(index);
+                BatchSummary batch = holding(index);
                 return batch == null ? null : batch.location(index);
             }
         }
@@ -297,20 +379,6 @@ public final class StoredReplica {
     }
 
     public synchronized long lastIndex() {
-        return tail.isEmpty() ? committedIndex : tail.last().batch.lastIndex();
-    }
-
-    /** For the recorder's {@link ReadAhead}: down to the first uncommitted run. */
-    public long peek(int depth) {
-        if (depth == 0) {
-            return committedIndex + hardStateAt + ReadAhead.field(hardState);
-        } else if (depth == 1 || tail.isEmpty()) {
-            return tail.isEmpty() ? 0 : 1;
-        }
-        if (depth == 2) {
-            return tail.first().firstSample;
-        }
-        long[] words = tail.first().batch.words();
-        return words[words.length / 2] + words[words.length - 1];
+        return tail.isEmpty() ? committedIndex : runs.lastIndex(tail.last());
     }
 }

@@ -13,6 +13,12 @@ public final class Checksums {
         return (int) crc.getValue();
     }
 
+    public static int crc(byte[] bytes, int from, int to) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, to - from);
+        return (int) crc.getValue();
+    }
+
     /** Stirs a number so that every bit affects every other. No two inputs give the same output. */
     public static long mix(long value) {
         long mixed = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;

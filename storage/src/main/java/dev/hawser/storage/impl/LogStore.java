@@ -136,11 +136,6 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void expectCommits(int[] shards) {
-        recordWriter.expectCommits(shards);
-    }
-
-    @Override
     public void append(Run run) {
         needFormat4If(run.entries().hasFormat4Events());
         recordWriter.append(run);
@@ -149,8 +144,7 @@ public final class LogStore implements Store {
     @Override
     public long committableNow(int shard, long index) {
         StoredReplica replica = catalog.replica(shard);
-        List<BatchSummary> spilled = replica == null ? List.of() : replica.spilled(index, 1);
-        return spilled.isEmpty() ? index : spilled.getFirst().firstIndex() - 1;
+        return replica == null ? index : replica.unspilledThrough(index);
     }
 
     @Override
@@ -159,7 +153,7 @@ public final class LogStore implements Store {
         if (replica == null) {
             return () -> {};
         }
-        List<BatchSummary> whole = replica.spilled(Long.MAX_VALUE, RUNS_READ_BACK).stream()
+        List<BatchSummary> whole = replica.spilled(RUNS_READ_BACK).stream()
                 .map(spilled -> reader.batches.whole(shard, spilled)).toList();
         return () -> whole.forEach(replica::restore);
     }

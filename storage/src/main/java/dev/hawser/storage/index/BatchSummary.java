@@ -31,13 +31,6 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
                         (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]));
     }
 
-    /** Of one entry of a block, which starts at {@code offset} in its record. */
-    public static BatchSummary of(Block block, int entry, Log.Place record, int offset, Summaries scratch) {
-        scratch.reset(0);
-        scratch.add(block, entry, record.address(), offset, record.bytes() - offset);
-        return of(block.index(entry), scratch.words(), 0);
-    }
-
     /** A copy of one of some {@link Summaries}. */
     public static BatchSummary of(long index, long[] words, int at) {
         return new BatchSummary(index, 1, Arrays.copyOfRange(words, at, at + Summaries.length(words, at)));

@@ -22,13 +22,21 @@ public record Location(LogPosition position, long owner, long address, int offse
                 (int) (words[at + 7] >>> 32), (int) words[at + 7]);
     }
 
-    void write(long[] words, int at) {
+    public void write(long[] words, int at) {
         Hash hash = position.hash();
         words[at] = hash.a();
         words[at + 1] = hash.b();
         words[at + 2] = hash.c();
         words[at + 3] = hash.d();
         writeAfterHash(words, at, position.term(), owner, address, offset, length);
+    }
+
+    public static long term(long[] words, int at) {
+        return words[at + 4];
+    }
+
+    public static long address(long[] words, int at) {
+        return words[at + 6];
     }
 
     static void writeAfterHash(long[] words, int at, long term, long owner, long address, int offset, int length) {

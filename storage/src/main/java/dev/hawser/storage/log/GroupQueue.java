@@ -29,7 +29,13 @@ final class GroupQueue {
         synced = start;
     }
 
-    synchronized Log.Place append(WireWriter record, int shareableBytes, LogRecord.Kind kind, int shard,
+    synchronized Log.Place appendRun(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
+        long address = append(record, sealBytes, LogRecord.Kind.RUN, shard, incarnation, committed);
+        return new Log.Place(address, (int) (tail - address));
+    }
+
+    /** Returns the record's address. */
+    synchronized long append(WireWriter record, int shareableBytes, LogRecord.Kind kind, int shard,
             int incarnation, long number) {
         if (tail + record.size() - openedAt > groupBytes) {
             closeGroup();
@@ -39,7 +45,7 @@ final class GroupQueue {
         int bytes = sharedEnd.shorten(record, shareableBytes, address, openedAt);
         buffer.put(address, record.array(), bytes, synced);
         tail = address + bytes;
-        return new Log.Place(address, bytes);
+        return address;
     }
 
     /** Returns the address at which the next group will start. */

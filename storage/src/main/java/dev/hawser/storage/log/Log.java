@@ -54,7 +54,7 @@ public final class Log {
         if (kind == LogRecord.Kind.BASE || (kind == LogRecord.Kind.PROMISE && number > 0)) {
             files.durableMark.needFormat(FileHeader.WITH_BASES);
         }
-        long address = queue.append(record, 0, kind, shard, incarnation, number).address;
+        long address = queue.append(record, 0, kind, shard, incarnation, number);
         if (kind == LogRecord.Kind.BASE || kind == LogRecord.Kind.DROP) {
             freesRoomAt.accumulateAndGet(address + 1, Math::max);
         }
@@ -62,9 +62,8 @@ public final class Log {
     }
 
     /** Adds a run's record, whose seal at the end may be stored as a {@link SharedEnd}. */
-    public Place appendEntries(WireWriter record, int sealBytes, LogRecord.Kind kind, int shard, int incarnation,
-            long committed) {
-        return queue.append(record, sealBytes, kind, shard, incarnation, committed);
+    public Place appendEntries(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
+        return queue.appendRun(record, sealBytes, shard, incarnation, committed);
     }
 
     /** Ends the open group, and returns an address from which a scan can start. */

@@ -2,7 +2,10 @@ package dev.hawser.storage.log;
 
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.wire.WireWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         int storedBytes) {
     public static final int HEADER_BYTES = 28;
     private static final byte[] BLANK_HEADER = new byte[HEADER_BYTES];
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     /** The order is part of the format. */
@@ -73,15 +78,17 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
 
     /** Fills in the header of a record made with {@link #begin}. */
     public static void finish(WireWriter out, long address, Kind kind, int shard, int incarnation, long number) {
-        ByteBuffer bytes = ByteBuffer.wrap(out.array());
-        int length = out.size();
-        declare(bytes, length, kind.ordinal());
-        bytes.putInt(12, shard).putInt(16, incarnation).putLong(20, number);
-        bytes.putInt(0, check(address, bytes, length));
+        byte[] bytes = out.array();
+        declare(bytes, out.size(), kind.ordinal());
+        INTS.set(bytes, 12, shard);
+        INTS.set(bytes, 16, incarnation);
+        LONGS.set(bytes, 20, number);
+        INTS.set(bytes, 0, check(address, Checksums.crc(bytes, 4, out.size())));
     }
 
-    static void declare(ByteBuffer header, int length, int kindByte) {
-        header.putInt(4, length).putInt(8, lengthCheck(length) << 8 | kindByte);
+    static void declare(byte[] header, int length, int kindByte) {
+        INTS.set(header, 4, length);
+        INTS.set(header, 8, lengthCheck(length) << 8 | kindByte);
     }
 
     static int kindByte(ByteBuffer header) {
@@ -100,7 +107,7 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
     /** The record at the start of {@code bytes}, or null if it is damaged or belongs at another address. */
     static @Nullable LogRecord parse(long address, ByteBuffer bytes) {
         int length = declaredLength(bytes);
-        if (length < 0 || length > bytes.limit() || bytes.getInt(0) != check(address, bytes, length)) {
+        if (length < 0 || length > bytes.limit() || bytes.getInt(0) != check(address, Checksums.crc(bytes, 4, length))) {
             return null;
         }
         return new LogRecord(address, KINDS.get(kindByte(bytes)), bytes.getInt(12), bytes.getInt(16), bytes.getLong(20),
@@ -111,7 +118,7 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         return (int) (Checksums.mix(length) >>> 40);
     }
 
-    private static int check(long address, ByteBuffer bytes, int length) {
-        return Checksums.crc(bytes, 4, length) ^ (int) Checksums.mix(address);
+    private static int check(long address, int crc) {
+        return crc ^ (int) Checksums.mix(address);
     }
 }

@@ -41,7 +41,7 @@ final class SharedEnd {
             int stored = length - shared + REFERENCE_BYTES;
             ByteBuffer view = ByteBuffer.wrap(bytes);
             view.position(length - shared).putInt((int) (address - keptTo) + shared).putShort((short) shared);
-            LogRecord.declare(view, stored, LogRecord.kindByte(view) | SHORTENED);
+            LogRecord.declare(bytes, stored, LogRecord.kindByte(view) | SHORTENED);
             return stored;
         }
         if (shareableBytes >= LEAST_BYTES) {
@@ -65,7 +65,7 @@ final class SharedEnd {
             return null;
         }
         ByteBuffer whole = ByteBuffer.allocate(own + shared).put(0, stored, 0, own).put(own, end, 0, shared);
-        LogRecord.declare(whole, own + shared, LogRecord.kindByte(stored) & ~SHORTENED);
+        LogRecord.declare(whole.array(), own + shared, LogRecord.kindByte(stored) & ~SHORTENED);
         LogRecord record = LogRecord.parse(address, whole);
         return record == null ? null : record.storedIn(length);
     }

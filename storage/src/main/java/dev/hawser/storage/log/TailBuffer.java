@@ -22,6 +22,9 @@ final class TailBuffer {
     private final long start;
     private final Map<Long, ByteBuffer> chunks = new ConcurrentHashMap<>();
     private long oldest;
+    /** The chunk that was written to last, and its number. */
+    private @Nullable ByteBuffer current;
+    private long currentNumber;
 
     TailBuffer(Disk disk, int chunkBytes, long cacheBytes, long start) {
         this.disk = disk;
@@ -34,17 +37,24 @@ final class TailBuffer {
     /** One thread at a time, and never skipping a chunk. Chunks wholly below {@code synced} may be used again. */
     void put(long address, byte[] bytes, int length, long synced) {
         for (int done = 0; done < length;) {
-            long number = (address + done) / chunkBytes;
-            ByteBuffer chunk = chunks.get(number);
-            if (chunk == null) {
-                chunk = freeChunk(synced);
-                chunks.put(number, chunk);
-            }
+            ByteBuffer chunk = chunkToWrite((address + done) / chunkBytes, synced);
             int offset = offset(address + done);
             int piece = Math.min(length - done, chunkBytes - offset);
             chunk.put(offset, bytes, done, piece);
             done += piece;
         }
+    }
+
+    private ByteBuffer chunkToWrite(long number, long synced) {
+        if (current == null || number != currentNumber) {
+            currentNumber = number;
+            current = chunks.get(number);
+            if (current == null) {
+                current = freeChunk(synced);
+                chunks.put(number, current);
+            }
+        }
+        return current;
     }
 
     private ByteBuffer freeChunk(long synced) {

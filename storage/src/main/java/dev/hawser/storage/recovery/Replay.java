@@ -17,13 +17,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a log's records to a catalog. After a hole it keeps each run that still links to its shard's log. */
 final class Replay {
     private final Catalog catalog;
-    private final BiConsumer<StoredReplica, BatchSummary> onCommit;
+    private final StoredReplica.Commits onCommit;
     private final Index index;
     /** By incarnation, where an earlier replay found that logs begin. */
     private final Map<Integer, LogStart> starts;
@@ -34,7 +33,7 @@ final class Replay {
     boolean missedRuns;
 
     Replay(Catalog catalog, Index index, Map<Integer, LogStart> starts,
-            BiConsumer<StoredReplica, BatchSummary> onCommit) {
+            StoredReplica.Commits onCommit) {
         this.index = index;
         this.starts = starts;
         this.catalog = catalog;
@@ -79,7 +78,7 @@ final class Replay {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
             BatchSummary batch = decoded.summary(record);
-            catalog.add(replica, decoded.isCopied() ? catalog.runMemory.fit(batch) : batch, end);
+            catalog.add(replica, decoded.isCopied() ? catalog.pendingRuns.fit(batch) : batch, end);
         } else {
             unlinked.add(replica.incarnation);
             catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);

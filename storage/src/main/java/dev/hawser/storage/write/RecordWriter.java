@@ -1,7 +1,6 @@
 package dev.hawser.storage.write;
 
 import dev.hawser.protocol.Invariant;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
@@ -26,7 +25,6 @@ import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.wire.WireWriter;
 import java.util.BitSet;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns writes into log records, and keeps the catalog and the memtable in step. For the event loop. */
@@ -41,7 +39,7 @@ public final class RecordWriter {
     private final Background background;
     private final DiskState state;
     private final StoreSettings settings;
-    private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
+    private final Indexing indexing = new Indexing();
     private final Summaries summaries = new Summaries();
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
@@ -78,55 +76,60 @@ public final class RecordWriter {
         StoredReplica replica = replicaToExtend(batch.shard());
         Invariant.check(replica.canTake(batch.first()), "a run follows the commit or an uncommitted run");
         int[] offsets = BatchCodec.encode(batch, scratch);
-        Log.Place place = appendEntries(LogRecord.Kind.RUN, replica, scratch.size() - offsets[batch.entries().size()]);
+        Log.Place place = appendEntries(replica, scratch.size() - offsets[batch.entries().size()]);
         catalog.add(replica, BatchSummary.of(batch.entries(), place, offsets), place.address() + place.bytes());
     }
 
     public void append(Run run) {
         StoredReplica replica = replicaToExtend(run.shard());
-        Invariant.check(replica.canTake(run.firstIndex(), run.entries().term(0), run.entries().previous(0)),
+        Invariant.check(replica.canTake(run.entries(), 0),
                 "a run follows the commit or an uncommitted run");
         int offset = BatchCodec.begin(run, scratch);
         BatchCodec.writeSeal(run.seal(), scratch);
-        Log.Place place = appendEntries(LogRecord.Kind.RUN, replica, 0);
-        catalog.add(replica, catalog.runMemory.fit(BatchSummary.of(run, place, offset)),
+        Log.Place place = appendEntries(replica, 0);
+        catalog.add(replica, catalog.pendingRuns.fit(BatchSummary.of(run, place, offset)),
                 place.address() + place.bytes());
     }
 
     public void append(Block block, BitSet entries, BlockSeal seal) {
-        @Nullable
-        StoredReplica[] replicas = new StoredReplica[entries.cardinality()];
-        for (int at = 0, entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
-            replicas[at++] = catalog.replica(block.shard(entry));
+        freezeIfDue();
+        // A pass of its own, so that the replicas' cache misses overlap.
+        for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+            StoredReplica replica = catalog.findOrCreate(block.shard(entry));
+            replica.loggedCommit = replica.committedIndex();
         }
-        ReadAhead.of(replicas, 2, StoredReplica::peek);
         for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
             append(block, entry, seal);
         }
     }
 
     private void append(Block block, int entry, BlockSeal seal) {
-        StoredReplica replica = replicaToExtend(block.shard(entry));
-        Invariant.check(replica.canTake(block.index(entry), block.term(entry), block.previous(entry)),
-                "an entry follows the commit or an uncommitted run");
-        Log.Place place;
-        int offset;
+        StoredReplica replica = catalog.findOrCreate(block.shard(entry));
+        Invariant.check(replica.canTake(block, entry), "an entry follows the commit or an uncommitted run");
         if (block.size() == 1) {
-            offset = BatchCodec.begin(block, entry, scratch);
+            int offset = BatchCodec.begin(block, entry, scratch);
             int sealAt = scratch.size();
             BatchCodec.writeSeal(seal.onRoot(), scratch);
-            place = appendEntries(LogRecord.Kind.RUN, replica, scratch.size() - sealAt);
+            Log.Place place = appendEntries(replica, scratch.size() - sealAt);
+            addToCatalog(replica, block, entry, place.address(), offset, place.bytes());
         } else {
             storeOnce(seal);
-            offset = BatchCodec.begin(block, entry, scratch);
+            int offset = BatchCodec.begin(block, entry, scratch);
             BatchCodec.writeReference(sealAddress, entry, scratch);
-            place = appendEntries(LogRecord.Kind.ENTRY, replica, 0);
+            long address = append(LogRecord.Kind.ENTRY, replica, replica.loggedCommit);
+            addToCatalog(replica, block, entry, address, offset, scratch.size());
         }
-        catalog.add(replica, BatchSummary.of(block, entry, place, offset, summaries), place.address() + place.bytes());
     }
 
+    private void addToCatalog(StoredReplica replica, Block block, int entry, long address, int offset, int bytes) {
+        summaries.reset(0);
+        int at = summaries.add(block, entry, address, offset, bytes - offset);
+        catalog.add(replica, block.index(entry), summaries.words(), at, address + bytes);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
     private void storeOnce(BlockSeal seal) {
-        if (!seal.equals(storedSeal)) {
+        if (seal != storedSeal) {
             storedSeal = seal;
             seal.write(begin());
             sealAddress = log.append(scratch, LogRecord.Kind.BLOCK_SEAL, 0, 0, 0);
@@ -134,15 +137,19 @@ public final class RecordWriter {
     }
 
     private StoredReplica replicaToExtend(int shard) {
-        if (log.tail() - frozenAt >= settings.replayBytes()) {
-            freeze(null);
-        }
+        freezeIfDue();
         return catalog.findOrCreate(shard);
     }
 
-    private Log.Place appendEntries(LogRecord.Kind kind, StoredReplica replica, int sealBytes) {
+    private void freezeIfDue() {
+        if (log.tail() - frozenAt >= settings.replayBytes()) {
+            freeze(null);
+        }
+    }
+
+    private Log.Place appendEntries(StoredReplica replica, int sealBytes) {
         replica.loggedCommit = replica.committedIndex();
-        return log.appendEntries(scratch, sealBytes, kind, replica.shard, replica.incarnation, replica.loggedCommit);
+        return log.appendEntries(scratch, sealBytes, replica.shard, replica.incarnation, replica.loggedCommit);
     }
 
     public void save(int shard, HardState hardState) {
@@ -152,29 +159,31 @@ public final class RecordWriter {
         replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, hardState.fence()));
     }
 
-    public void expectCommits(int[] shards) {
-        @Nullable
-        StoredReplica[] replicas = new StoredReplica[shards.length];
-        for (int at = 0; at < shards.length; at++) {
-            replicas[at] = catalog.replica(shards[at]);
-        }
-        ReadAhead.of(replicas, StoredReplica.DEPTHS, StoredReplica::peek);
-    }
-
     public void commit(int shard, long index) {
         StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
-            replica.commit(index, indexBatch);
+            replica.commit(index, indexing);
         }
         Invariant.check(index <= (replica == null ? 0 : replica.committedIndex()), "a commit is the end of a run");
     }
 
-    private void index(StoredReplica replica, BatchSummary kept) {
-        BatchSummary batch = batches.whole(replica.shard, kept);
-        if (!indexer.index.hasRoomFor(batch)) {
-            freeze(batch);
+    private final class Indexing implements StoredReplica.Commits {
+        @Override
+        public void run(StoredReplica replica, BatchSummary kept) {
+            BatchSummary batch = batches.whole(replica.shard, kept);
+            if (!indexer.index.hasRoomFor(batch)) {
+                freeze(batch);
+            }
+            indexer.index.add(replica.incarnation, batch);
         }
-        indexer.index.add(replica.incarnation, batch);
+
+        @Override
+        public void entry(StoredReplica replica, long index, long[] words, int at) {
+            if (!indexer.index.hasRoomFor(words, at)) {
+                freeze(BatchSummary.of(index, words, at));
+            }
+            indexer.index.add(replica.incarnation, index, words, at);
+        }
     }
 
     /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
@@ -268,6 +277,7 @@ public final class RecordWriter {
         if (scratch.array().length > MOST_KEPT_SCRATCH_BYTES) {
             scratch = new WireWriter();
         }
+        catalog.pendingRuns.shrink();
         log.tick();
         background.tick();
     }

@@ -1,0 +1,170 @@
+package dev.hawser.storage.catalog;
+
+import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.index.Summaries;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All replicas' uncommitted runs, each in a numbered slot of some arrays. The slot that was freed last is used next, so the
+ * slots of a busy node stay in the processor's cache. A run of one ordinary entry is <em>flat</em>: its summary lies in the
+ * slot, and there is no object for it. Any other slot holds its last entry's location, and refers to a {@link BatchSummary}.
+ *
+ * <p>The recorder changes it. Another thread may read a slot under the lock of the replica that has it.
+ */
+public final class PendingRuns {
+    private static final int FIRST_INDEX = 0;
+    /** 0 if the run is flat. */
+    private static final int ENTRIES = 1;
+    private static final int SAMPLES = 2;
+    private static final int SUMMARY = 3;
+    private static final int SLOT_WORDS = 32;
+    private static final int PAGE_SLOTS = 64;
+    private static final int NONE = -1;
+
+    private record Page(long[] words, @Nullable BatchSummary[] batches) {}
+
+    private final long mostBytes;
+    private volatile Page[] pages = {};
+    private int slots;
+    private int used;
+    /** A free slot's first word names the next. */
+    private int free = NONE;
+    /** Of the summaries of runs of several entries. */
+    private long bytes;
+
+    PendingRuns(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    /** The summary of a copied run as it is to be kept: whole, or spilled if such summaries take too much of the heap. */
+    public BatchSummary fit(BatchSummary batch) {
+        return bytes + bytes(batch) <= mostBytes ? batch : batch.spilled();
+    }
+
+    private static long bytes(BatchSummary batch) {
+        return batch.isSpilled() || batch.entries() == 1 ? 0 : (long) batch.words().length * Long.BYTES;
+    }
+
+    int hold(BatchSummary batch) {
+        if (batch.entries() == 1 && !batch.isSpilled() && batch.words().length <= SLOT_WORDS - SUMMARY) {
+            return hold(batch.firstIndex(), batch.words(), 0);
+        }
+        int slot = take(batch.firstIndex(), batch.entries());
+        batch.location(batch.lastIndex()).write(words(slot), at(slot));
+        replace(slot, batch);
+        return slot;
+    }
+
+    /** Copies one of some {@link Summaries}. */
+    int hold(long index, long[] summaries, int from) {
+        int length = Summaries.length(summaries, from);
+        if (length > SLOT_WORDS - SUMMARY) {
+            return hold(BatchSummary.of(index, summaries, from));
+        }
+        int slot = take(index, 0);
+        System.arraycopy(summaries, from, words(slot), at(slot), length);
+        return slot;
+    }
+
+    private int take(long firstIndex, int entries) {
+        int slot = free;
+        if (slot == NONE) {
+            slot = addSlot();
+        } else {
+            free = (int) words(slot)[start(slot)];
+        }
+        used++;
+        long[] words = words(slot);
+        words[start(slot) + FIRST_INDEX] = firstIndex;
+        words[start(slot) + ENTRIES] = entries;
+        return slot;
+    }
+
+    private int addSlot() {
+        if (slots % PAGE_SLOTS == 0) {
+            int page = slots / PAGE_SLOTS;
+            Page[] all = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page + 1);
+            all[page] = new Page(new long[PAGE_SLOTS * SLOT_WORDS], new BatchSummary[PAGE_SLOTS]);
+            pages = all;
+        }
+        return slots++;
+    }
+
+    /** Of a run that is not flat. */
+    void replace(int slot, @Nullable BatchSummary batch) {
+        @Nullable
+        BatchSummary[] batches = pages[slot / PAGE_SLOTS].batches;
+        BatchSummary before = batches[slot % PAGE_SLOTS];
+        bytes += (batch == null ? 0 : bytes(batch)) - (before == null ? 0 : bytes(before));
+        batches[slot % PAGE_SLOTS] = batch;
+    }
+
+    void release(int slot) {
+        if (!isFlat(slot)) {
+            replace(slot, null);
+        }
+        words(slot)[start(slot)] = free;
+        free = slot;
+        used--;
+    }
+
+    /** Gives back the memory that a backlog took. */
+    public void shrink() {
+        if (used == 0 && slots > PAGE_SLOTS) {
+            pages = new Page[0];
+            slots = 0;
+            free = NONE;
+        }
+    }
+
+    void claimed(int slot, int firstSample, int endSample) {
+        words(slot)[start(slot) + SAMPLES] = (long) firstSample << Integer.SIZE | endSample;
+    }
+
+    boolean isFlat(int slot) {
+        return words(slot)[start(slot) + ENTRIES] == 0;
+    }
+
+    boolean isSpilled(int slot) {
+        return !isFlat(slot) && batch(slot).isSpilled();
+    }
+
+    boolean isControl(int slot) {
+        return isFlat(slot) ? Summaries.events(words(slot), at(slot)) == 0 : batch(slot).isControl();
+    }
+
+    long firstIndex(int slot) {
+        return words(slot)[start(slot) + FIRST_INDEX];
+    }
+
+    long lastIndex(int slot) {
+        long[] words = words(slot);
+        return words[start(slot) + FIRST_INDEX] + Math.max(0, words[start(slot) + ENTRIES] - 1);
+    }
+
+    /** From {@link #at} on, it has the location of the run's last entry, with which a flat run's summary begins. */
+    long[] words(int slot) {
+        return pages[slot / PAGE_SLOTS].words;
+    }
+
+    static int at(int slot) {
+        return start(slot) + SUMMARY;
+    }
+
+    private static int start(int slot) {
+        return slot % PAGE_SLOTS * SLOT_WORDS;
+    }
+
+    BatchSummary batch(int slot) {
+        return isFlat(slot)
+                ? BatchSummary.of(firstIndex(slot), words(slot), at(slot))
+                : Objects.requireNonNull(pages[slot / PAGE_SLOTS].batches[slot % PAGE_SLOTS]);
+    }
+
+    StoredReplica.Pending pending(int slot) {
+        long samples = words(slot)[start(slot) + SAMPLES];
+        return new StoredReplica.Pending(batch(slot), (int) (samples >>> Integer.SIZE), (int) samples);
+    }
+}
