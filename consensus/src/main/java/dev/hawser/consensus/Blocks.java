@@ -7,7 +7,6 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +59,8 @@ public final class Blocks {
         List<Integer> others = configuration.members().stream().map(Configuration.Member::node)
                 .filter(node -> node != host.self()).sorted().toList();
         List<Integer> listeners = others.stream().filter(node -> !MemberSet.isCopying(configuration, node)).toList();
-        MemberSet set = sets.computeIfAbsent(List.of(others, listeners), _ -> new MemberSet(this, others, listeners));
+        MemberSet set = sets.computeIfAbsent(List.of(others, listeners),
+                _ -> new MemberSet(this, host.membership().cluster(), others, listeners));
         set.usedBy(configuration);
         return set;
     }
@@ -93,8 +93,7 @@ public final class Blocks {
         anyOpen = true;
     }
 
-    void seal(MemberSet set, List<Entry> entries, List<Row> makers) {
-        Block block = Block.of(host.membership().cluster(), entries);
+    void seal(MemberSet set, Block block, List<Row> makers) {
         host.seal(block.root(), seal -> publish(set, block, seal, makers));
     }
 

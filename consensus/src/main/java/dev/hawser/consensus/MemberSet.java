@@ -1,8 +1,10 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.OpenBlock;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,21 +14,18 @@ import java.util.List;
  * next block for those nodes.
  */
 final class MemberSet {
-    /** Larger blocks would save little, and delay the first of their entries. */
-    private static final int BLOCK_BYTES = 256 << 10;
-
     /** Without this node. */
     final int[] others;
     /** Those of them that have a use for acks. On a small machine a packet costs more than copying ten entries. */
     final int[] listeners;
     private final Blocks blocks;
-    private List<Entry> entries = new ArrayList<>();
+    private final OpenBlock open;
     private List<Row> makers = new ArrayList<>();
-    private int bytes;
     private int leastQuorum = Integer.MAX_VALUE;
 
-    MemberSet(Blocks blocks, List<Integer> others, List<Integer> listeners) {
+    MemberSet(Blocks blocks, Hash cluster, List<Integer> others, List<Integer> listeners) {
         this.blocks = blocks;
+        open = new OpenBlock(cluster);
         this.others = others.stream().mapToInt(Integer::intValue).toArray();
         this.listeners = listeners.stream().mapToInt(Integer::intValue).toArray();
     }
@@ -55,25 +54,23 @@ final class MemberSet {
         return -1;
     }
 
-    /** Adds to the open block, which the next flush seals. */
-    void add(Row maker, Entry entry) {
-        int weight = entry.body().weight();
-        if (bytes + weight > BLOCK_BYTES || entries.size() == Block.MAX_ENTRIES) {
+    /** Adds the entry after the maker's head to the open block, which the next flush seals. */
+    LogPosition add(Row maker, EventsBody body) {
+        if (!open.hasRoomFor(body)) {
             close();
         }
-        entries.add(entry);
+        long index = maker.head.index() + 1;
+        int place = open.add(maker.shard, maker.term, index, maker.head.hash(), body);
         makers.add(maker);
-        bytes += weight;
         blocks.opened();
+        return new LogPosition(maker.term, index, open.hash(place));
     }
 
     /** Has what has gathered sealed as one block. */
     void close() {
-        if (!entries.isEmpty()) {
-            blocks.seal(this, entries, makers);
-            entries = new ArrayList<>(entries.size());
+        if (open.size() > 0) {
+            blocks.seal(this, open.close(), makers);
             makers = new ArrayList<>(makers.size());
-            bytes = 0;
         }
     }
 }

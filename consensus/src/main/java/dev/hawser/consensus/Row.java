@@ -88,7 +88,7 @@ public final class Row extends LogEnd {
      */
     public LogPosition propose(EventsBody events) {
         Invariant.check(takesProposals, "only a ready leader proposes");
-        members.add(this, next(events));
+        head = members.add(this, events);
         return head;
     }
 

@@ -39,7 +39,8 @@ class FrameTest {
         out.endSized(start);
         Frame.write(PROBE, out);
         AtomicInteger unknown = new AtomicInteger();
-        assertEquals(List.of(PROBE), Frame.read(new WireReader(out.toBytes()), byte[]::new, unknown::incrementAndGet).messages());
+        assertEquals(List.of(PROBE),
+                Frame.read(new WireReader(out.toBytes()), byte[]::new, unknown::incrementAndGet).messages());
         assertEquals(1, unknown.get());
     }
 

@@ -146,8 +146,8 @@ final class BlockRows {
         return size;
     }
 
-    long[] hashes() {
-        return hashes;
+    Hash hash(int entry) {
+        return Hash.at(hashes, entry * MerkleTree.WORDS);
     }
 
     Block block(byte[] bytes) {

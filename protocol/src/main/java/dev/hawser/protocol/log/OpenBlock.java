@@ -28,14 +28,14 @@ public final class OpenBlock {
         return size() == 0 || (size() < Block.MAX_ENTRIES && weight + body.weight() <= MOST_WEIGHT);
     }
 
-    /** Adds the entry after the one whose hash is at {@code previous[at]}, and returns its place. */
-    public int add(int shard, long term, long index, long[] previous, int at, EventsBody body) {
+    /** Adds an entry, and returns its place. */
+    public int add(int shard, long term, long index, Hash previous, EventsBody body) {
         if (size() == 0) {
             out = new WireWriter(Math.max(expectedWeight, body.weight()));
             rows = new BlockRows(cluster, expectedEntries);
         }
         int start = out.size();
-        body.write(Entry.writeLink(shard, term, index, Hash.at(previous, at), out));
+        body.write(Entry.writeLink(shard, term, index, previous, out));
         rows.addOwn(out.array(), start, out.size(), body);
         weight += body.weight();
         return size() - 1;
@@ -45,9 +45,8 @@ public final class OpenBlock {
         return rows.size();
     }
 
-    /** The entries' hashes, four words for each place. The array is replaced as it grows. */
-    public long[] hashes() {
-        return rows.hashes();
+    public Hash hash(int place) {
+        return rows.hash(place);
     }
 
     /** Hands over what has been added, and is empty again. */

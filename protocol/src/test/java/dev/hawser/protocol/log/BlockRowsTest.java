@@ -95,18 +95,17 @@ class BlockRowsTest {
         EventsBody heavy = (EventsBody) plain(Limits.APPEND_EVENTS).body();
         for (EventsBody body : List.of((EventsBody) plain(1).body(), heavy)) {
             while (open.hasRoomFor(body)) {
-                open.add(0, 1, 1, new long[MerkleTree.WORDS], 0, body);
+                open.add(0, 1, 1, Hash.ZERO, body);
             }
             assertEquals(body.equals(heavy) ? 2 : Block.MAX_ENTRIES, open.close().size());
         }
     }
 
     private static Block fill(OpenBlock open, List<Entry> entries) {
-        long[] previous = new long[1 + MerkleTree.WORDS];
         for (Entry entry : entries) {
-            entry.header().previous().copyTo(previous, 1);
-            int place = open.add(entry.shard(), entry.term(), entry.index(), previous, 1, (EventsBody) entry.body());
-            assertEquals(entry.hash(), Hash.at(open.hashes(), place * MerkleTree.WORDS));
+            int place = open.add(entry.shard(), entry.term(), entry.index(), entry.header().previous(),
+                    (EventsBody) entry.body());
+            assertEquals(entry.hash(), open.hash(place));
         }
         return open.close();
     }

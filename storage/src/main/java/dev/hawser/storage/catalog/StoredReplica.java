@@ -24,7 +24,6 @@ public final class StoredReplica {
     /** An address at which there is never a record. */
     public static final long NOWHERE = 0;
 
-    
     /** Takes each run as it commits. */
     public interface Commits {
         void run(StoredReplica replica, BatchSummary batch);
@@ -130,7 +129,8 @@ public final class StoredReplica {
         List<Pending> pending = tail.isEmpty()
                 ? List.of()
                 : IntStream.range(0, tail.size()).map(tail::get).mapToObj(runs::pending).toList();
-        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, pending, start);
+        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, pending,
+                start);
     }
 
     public synchronized LogPosition committed() {

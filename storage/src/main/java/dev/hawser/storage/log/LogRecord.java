@@ -107,7 +107,8 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
     /** The record at the start of {@code bytes}, or null if it is damaged or belongs at another address. */
     static @Nullable LogRecord parse(long address, ByteBuffer bytes) {
         int length = declaredLength(bytes);
-        if (length < 0 || length > bytes.limit() || bytes.getInt(0) != check(address, Checksums.crc(bytes, 4, length))) {
+        if (length < 0 || length > bytes.limit()
+                || bytes.getInt(0) != check(address, Checksums.crc(bytes, 4, length))) {
             return null;
         }
         return new LogRecord(address, KINDS.get(kindByte(bytes)), bytes.getInt(12), bytes.getInt(16), bytes.getLong(20),
