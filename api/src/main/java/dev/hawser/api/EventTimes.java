@@ -15,7 +15,7 @@ final class EventTimes {
 
     static boolean any(List<Event> events) {
         for (int i = 0; i < events.size(); i++) {
-            if (events.get(i).occurredAt() != null) {
+            if (EncodedEvents.Outline.of(events, i).timed()) {
                 return true;
             }
         }

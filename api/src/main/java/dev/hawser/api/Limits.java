@@ -45,10 +45,10 @@ public final class Limits {
         long bytes = 0;
         String problem = nameProblem("stream name", append.stream());
         for (int i = 0; i < events.size() && problem == null; i++) {
-            Event event = events.get(i);
-            if (event.metadata().length > METADATA_BYTES) {
+            EncodedEvents.Outline event = EncodedEvents.Outline.of(events, i);
+            if (event.metadataBytes() > METADATA_BYTES) {
                 return Reply.Failure.of(ErrorCode.TOO_LARGE, "an event's metadata holds at most " + METADATA_BYTES
-                        + " bytes, and this has " + event.metadata().length);
+                        + " bytes, and this has " + event.metadataBytes());
             }
             bytes += event.size();
             problem = nameProblem("event id", event.id());
@@ -120,8 +120,8 @@ public final class Limits {
         long bytes = 0;
         for (StreamAppend append : appends) {
             events += append.events().size();
-            for (Event event : append.events()) {
-                bytes += event.size();
+            for (int i = 0; i < append.events().size(); i++) {
+                bytes += EncodedEvents.Outline.of(append.events(), i).size();
             }
         }
         if (appends.size() > mostItems) {
@@ -147,9 +147,10 @@ public final class Limits {
 
     private static @Nullable String repeatedId(List<Event> events) {
         Set<String> seen = new HashSet<>();
-        for (Event event : events) {
-            if (!seen.add(event.id())) {
-                return "two events of this append have the same id, '" + event.id() + "'";
+        for (int i = 0; i < events.size(); i++) {
+            String id = EncodedEvents.Outline.of(events, i).id();
+            if (!seen.add(id)) {
+                return "two events of this append have the same id, '" + id + "'";
             }
         }
         return null;

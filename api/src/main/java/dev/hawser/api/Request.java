@@ -55,8 +55,12 @@ public sealed interface Request {
         }
 
         private static Append read(WireReader in, boolean timed) {
-            Append append = new Append(in.string(), in.string(), in.string(), in.number() - 1,
-                    in.list(Limits.APPEND_EVENTS, Event::readWithTime));
+            String key = in.string();
+            int namesAt = in.position();
+            String tenant = in.string();
+            String stream = in.string();
+            int nameBytes = in.position() - namesAt;
+            Append append = new Append(key, tenant, stream, in.number() - 1, new EncodedEvents(in, nameBytes));
             WireReader.require(append.hasTimes() == timed, "an append's kind must say whether it has times");
             return append;
         }
@@ -356,6 +360,16 @@ public sealed interface Request {
         return request;
     }
 
+    private static Write readSeveral(WireReader in, boolean atomic) {
+        String key = in.string();
+        int tenantAt = in.position();
+        String tenant = in.string();
+        int tenantBytes = in.position() - tenantAt;
+        List<StreamAppend> appends = in.list(atomic ? Limits.APPEND_STREAMS : Limits.BATCH_APPENDS,
+                item -> StreamAppend.read(item, tenantBytes));
+        return atomic ? new Atomic(key, tenant, appends) : new Batch(key, tenant, appends);
+    }
+
     /** Returns null for a kind that this release does not know. */
     static @Nullable Request readIfKnown(WireReader in) {
         return switch (in.u8()) {
@@ -373,8 +387,8 @@ public sealed interface Request {
             case 9 -> new AskTunnel(in.smallNumber());
             case 10 -> new OpenTunnel(in.string(), in.smallNumber());
             case 16 -> Append.read(in, true);
-            case 17 -> new Atomic(in.string(), in.string(), in.list(Limits.APPEND_STREAMS, StreamAppend::read));
-            case 18 -> new Batch(in.string(), in.string(), in.list(Limits.BATCH_APPENDS, StreamAppend::read));
+            case 17 -> readSeveral(in, true);
+            case 18 -> readSeveral(in, false);
             case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
             case 20 -> Feed.read(in, false);
             case 22 -> new Usage(in.string(), in.string(), in.smallNumber());

@@ -25,10 +25,12 @@ public record StreamAppend(String stream, long expectedVersion, List<Event> even
         out.i64(expectedVersion).string(stream).list(events, Event::writeWithTime);
     }
 
-    public static StreamAppend read(WireReader in) {
+    /** {@code tenantBytes} is the length of the tenant's name, as it is encoded. */
+    static StreamAppend read(WireReader in, int tenantBytes) {
         long expected = in.i64();
         WireReader.require(expected >= Request.Append.ANY_VERSION && expected < WireReader.MAX_NUMBER,
                 "bad expected version");
-        return new StreamAppend(in.string(), expected, in.list(Limits.APPEND_EVENTS, Event::readWithTime));
+        int streamAt = in.position();
+        return new StreamAppend(in.string(), expected, new EncodedEvents(in, tenantBytes + in.position() - streamAt));
     }
 }

@@ -14,6 +14,7 @@ import dev.hawser.engine.directory.Endorser;
 import dev.hawser.engine.directory.PastEntries;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.directory.RollCallTree;
+import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Vitals;
@@ -123,11 +124,12 @@ public final class Engine {
         Repairs repairs = new Repairs(loop, hosted, flusher);
         CopyMeter copyMeter = new CopyMeter(loop);
         catchUp = new CatchUp(loop, hosted, flusher, repairs, copyMeter);
-        Proposals proposals = new Proposals();
+        Appends.Shared proposing = new Appends.Shared(new Proposals(directory.shardCount(), boot),
+                failureDetector.score.meter, new Quotas());
         shards = new ShardSet(loop, hosted, failureDetector,
                 new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
                 repairs,
-                (shard, set) -> new Appends(shard, set, proposals));
+                (shard, set) -> new Appends(shard, set, proposing));
         balancer = new Balancer(shards, shards.host.succession);
         freshness = new DirectoryFreshness(shards, flusher);
         directoryReads = new DirectoryReads(shards, flusher);

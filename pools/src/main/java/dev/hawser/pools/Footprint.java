@@ -1,5 +1,6 @@
 package dev.hawser.pools;
 
+import dev.hawser.api.EncodedEvents.Outline;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -25,10 +26,7 @@ public final class Footprint {
     public static long of(Request request) {
         long bytes = REQUEST_BYTES + of(request.key());
         if (request instanceof Request.Append append) {
-            bytes += of(append.tenant()) + of(append.stream());
-            for (Event event : append.events()) {
-                bytes += of(event);
-            }
+            bytes += of(append.tenant()) + of(append.stream()) + ofEvents(append.events());
         } else if (request instanceof Request.Write write) {
             bytes += of(write.tenant());
             for (StreamAppend append : write.appends()) {
@@ -50,9 +48,14 @@ public final class Footprint {
 
     /** One of several appends in a request. */
     public static long of(StreamAppend append) {
-        long bytes = ITEM_BYTES + of(append.stream());
-        for (Event event : append.events()) {
-            bytes += of(event);
+        return ITEM_BYTES + of(append.stream()) + ofEvents(append.events());
+    }
+
+    private static long ofEvents(List<Event> events) {
+        long bytes = 0;
+        for (int i = 0; i < events.size(); i++) {
+            Outline event = Outline.of(events, i);
+            bytes += ofEvent(event.id(), event.type(), event.size());
         }
         return bytes;
     }
@@ -99,11 +102,12 @@ public final class Footprint {
     }
 
     public static long of(StoredEvent stored) {
-        return of(stored.tenant()) + of(stored.stream()) + of(stored.event());
+        Event event = stored.event();
+        return of(stored.tenant()) + of(stored.stream()) + ofEvent(event.id(), event.type(), event.size());
     }
 
-    private static long of(Event event) {
-        return EVENT_BYTES + of(event.id()) + of(event.type()) + event.size();
+    private static long ofEvent(String id, String type, int size) {
+        return EVENT_BYTES + of(id) + of(type) + size;
     }
 
     private static long of(@Nullable String text) {

@@ -17,15 +17,17 @@ public final class Pool {
 
     private record Refused(long amount, long headroom) {}
 
+    private final Resource resource;
     private final long capacity;
     private final Reply.Failure refusal;
     private final AtomicLong used = new AtomicLong();
-    /** Only payers that hold something, so the capacity bounds this too. */
-    private final Map<Payer, Long> held = new ConcurrentHashMap<>();
+    private final Map<Payer, Holdings> holders;
     private final Map<Payer, Refused> lastRefused = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
 
-    Pool(Resource resource, long capacity) {
+    Pool(Resource resource, long capacity, Map<Payer, Holdings> holders) {
+        this.resource = resource;
+        this.holders = holders;
         this.capacity = capacity;
         refusal = Reply.Failure.of(ErrorCode.OVERLOADED,
                 "this caller is using its whole share of this node's " + resource.noun + "; slow down and retry");
@@ -36,8 +38,9 @@ public final class Pool {
      *
      * @param headroom how much of the pool to treat as not there
      */
-    boolean take(Payer payer, long amount, long headroom) {
-        long own = heldBy(payer);
+    boolean take(Holdings holdings, long amount, long headroom) {
+        Payer payer = holdings.payer;
+        long own = holdings.of(resource);
         long before;
         do {
             before = used.get();
@@ -49,7 +52,7 @@ public final class Pool {
                 return false;
             }
         } while (!used.compareAndSet(before, before + amount));
-        held.merge(payer, amount, Long::sum);
+        holdings.add(resource, amount);
         return true;
     }
 
@@ -59,9 +62,9 @@ public final class Pool {
         return free >= 0 && (own == 0 || own + amount <= HELD_PER_FREE * free);
     }
 
-    void give(Payer payer, long amount) {
-        if (held.merge(payer, -amount, (own, change) -> own + change == 0 ? null : own + change) == null) {
-            lastRefused.remove(payer);
+    void give(Holdings holdings, long amount) {
+        if (holdings.add(resource, -amount) == 0 && !lastRefused.isEmpty()) {
+            lastRefused.remove(holdings.payer);
         }
         used.addAndGet(-amount);
     }
@@ -78,12 +81,13 @@ public final class Pool {
     }
 
     public long heldBy(Payer payer) {
-        return held.getOrDefault(payer, 0L);
+        Holdings holdings = holders.get(payer);
+        return holdings == null ? 0 : holdings.of(resource);
     }
 
     /** The most that any one payer holds. */
     public long largestHolding() {
-        return held.values().stream().mapToLong(Long::longValue).max().orElse(0);
+        return holders.values().stream().mapToLong(each -> each.of(resource)).max().orElse(0);
     }
 
     public long capacity() {

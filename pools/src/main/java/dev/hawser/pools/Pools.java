@@ -1,16 +1,20 @@
 package dev.hawser.pools;
 
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 
 /** A node's one account of all that its callers use. Whatever works for a caller does so under a {@link Reservation}. */
 public final class Pools {
     private static final long MIB = 1 << 20;
 
+    /** Only payers that hold something, so the capacities bound this too. */
+    private final Map<Payer, Holdings> holders = new ConcurrentHashMap<>();
     private final Pool[] pools;
 
     public Pools(ToLongFunction<Resource> capacities) {
-        pools = Arrays.stream(Resource.values()).map(each -> new Pool(each, capacities.applyAsLong(each)))
+        pools = Arrays.stream(Resource.values()).map(each -> new Pool(each, capacities.applyAsLong(each), holders))
                 .toArray(Pool[]::new);
     }
 
@@ -40,5 +44,28 @@ public final class Pools {
     /** A reservation that holds nothing yet. */
     public Reservation open(Payer payer) {
         return new Reservation(this, payer);
+    }
+
+    /** For a reservation that is about to hold something, until it {@linkplain #leave leaves}. */
+    Holdings join(Payer payer) {
+        while (true) {
+            Holdings known = holders.get(payer);
+            if (known == null) {
+                Holdings first = new Holdings(payer);
+                if (holders.putIfAbsent(payer, first) == null) {
+                    return first;
+                }
+            } else if (known.join()) {
+                return known;
+            } else {
+                holders.remove(payer, known);
+            }
+        }
+    }
+
+    void leave(Holdings holdings) {
+        if (holdings.leave()) {
+            holders.remove(holdings.payer, holdings);
+        }
     }
 }

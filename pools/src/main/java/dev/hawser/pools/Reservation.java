@@ -17,6 +17,9 @@ public final class Reservation implements AutoCloseable {
     private final Pools pools;
     private final Payer payer;
     private final long[] amounts = new long[ALL.length];
+    /** Null while it holds nothing. */
+    private @Nullable Holdings holdings;
+    private long total;
     private boolean closed;
 
     Reservation(Pools pools, Payer payer) {
@@ -39,14 +42,23 @@ public final class Reservation implements AutoCloseable {
         // One step counts as half the pool at most, so that the largest request can run, alone, on the smallest node.
         long wanted = resource == Resource.BYTES ? Math.min(amount, amount(resource) + pool.capacity() / 2) : amount;
         long more = wanted - amount(resource);
-        if (more > 0 && (closed || !pool.take(payer, more, headroom(resource, wanted)))) {
-            return false;
+        if (more == 0 || (closed && more > 0)) {
+            return more == 0;
         }
+        Holdings own = holdings == null ? pools.join(payer) : holdings;
+        boolean granted = more < 0 || pool.take(own, more, headroom(resource, wanted));
         if (more < 0) {
-            pool.give(payer, -more);
+            pool.give(own, -more);
         }
-        amounts[resource.ordinal()] = wanted;
-        return true;
+        if (granted) {
+            amounts[resource.ordinal()] = wanted;
+            total += more;
+        }
+        holdings = total == 0 ? null : own;
+        if (total == 0) {
+            pools.leave(own);
+        }
+        return granted;
     }
 
     /** Takes what a request needs while it waits. Returns the refusal, holding nothing, if that is past a share. */

@@ -14,7 +14,6 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.requests.Appends;
 import dev.hawser.engine.requests.Pages;
-import dev.hawser.engine.requests.PendingAppend;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -210,14 +209,14 @@ public final class DirectoryWriter {
                 .map(record -> Event.binary(Long.toHexString(random.nextLong()), "", record)).toList();
         UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "directory", Id128.random(random),
                 events);
-        Appends.of(shard).submit(new PendingAppend(loop, unsequenced, answer -> {
+        Appends.of(shard).appendOwn(unsequenced, answer -> {
             if (answer instanceof Reply.Appended appended) {
                 long index = loop.store.findVersion(Shards.DIRECTORY, unsequenced.streamKey(), appended.version());
                 unapplied.add(new Submitted(index, reply, loop.now()));
             } else {
                 reply.accept(answer);
             }
-        }));
+        });
     }
 
     /** See {@link LogRefill#beforeRecovery}. It may replace the replica. */

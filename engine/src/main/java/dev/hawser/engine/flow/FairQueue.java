@@ -3,10 +3,8 @@ package dev.hawser.engine.flow;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.pools.Payer;
-import dev.hawser.protocol.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,17 +52,22 @@ public final class FairQueue {
     }
 
     /** One shard's part of the window. */
-    public static final class Lane {
+    public static class Lane {
         private long proposedBytes;
         /** The tenants whose next append waits for room here. */
         private @Nullable ArrayDeque<Account> blocked;
         private volatile int blockedCount;
         private long movedAt;
-        private @Nullable TenantWindow tenantWindow;
+        private @Nullable ReplicaSet set;
+    }
 
-        /** For {@link ReadAhead}. */
-        public long peek() {
-            return proposedBytes;
+    /** Each has its own window, since one set's majority may be in this region and another's far away. */
+    private static final class ReplicaSet {
+        final TenantWindow window;
+        int lanes;
+
+        ReplicaSet(TenantWindow window) {
+            this.window = window;
         }
     }
 
@@ -72,18 +75,18 @@ public final class FairQueue {
 
     private record Queued(Waiter waiter, Lane lane, long bytes, long since) {}
 
-    private static final class Account {
-        final Payer tenant;
-        long proposedBytes;
+    /** One tenant's part of the window, and its appends that wait. */
+    public static final class Account {
+        private final Payer tenant;
+        private long proposedBytes;
         /** Made for the first append that has to wait. */
-        @Nullable
-        ArrayDeque<Queued> waiting;
-        long waitingBytes;
-        long credit;
+        private @Nullable ArrayDeque<Queued> waiting;
+        private long waitingBytes;
+        private long credit;
         /** Whether it is among {@link #turns}, or a lane's blocked. If not, only its own window holds it. */
-        boolean inLine;
+        private boolean inLine;
 
-        Account(Payer tenant) {
+        private Account(Payer tenant) {
             this.tenant = tenant;
         }
     }
@@ -96,10 +99,9 @@ public final class FairQueue {
     private final Executor later;
     private final Runnable advance = this::advance;
     private final long toleranceNanos;
-    /** By replica set, since one set's majority may be in this region and another's far away. */
-    private final Map<Set<Integer>, TenantWindow> tenantWindows = new HashMap<>();
+    private final Map<Set<Integer>, ReplicaSet> sets = new HashMap<>();
     /** Of tenants that have something proposed, or have lately had to wait. */
-    private final Map<Payer, Account> accounts = new LinkedHashMap<>();
+    private final Map<Payer, Account> accounts = new HashMap<>();
     private final ArrayDeque<Account> turns = new ArrayDeque<>();
     /** For other threads: since when each tenant's oldest append has waited, and how many tenants wait for a turn. */
     private final Map<Payer, Long> waitingSince = new ConcurrentHashMap<>();
@@ -127,10 +129,20 @@ public final class FairQueue {
         toleranceNanos = 2_000_000 + 2_000 * settings.flushWaitMicros();
     }
 
-    /** Says which nodes commit a lane's appends. */
+    /** Says which nodes commit a lane's appends from now on. */
     public void place(Lane lane, List<Integer> voters) {
-        lane.tenantWindow = tenantWindows.computeIfAbsent(Set.copyOf(voters),
-                _ -> new TenantWindow(leastTenantBytes / 2, windowBytes * 2 / 3, toleranceNanos, clock.getAsLong()));
+        retire(lane);
+        lane.set = sets.computeIfAbsent(Set.copyOf(voters), _ -> new ReplicaSet(
+                new TenantWindow(leastTenantBytes / 2, windowBytes * 2 / 3, toleranceNanos, clock.getAsLong())));
+        lane.set.lanes++;
+    }
+
+    /** Says that this node no longer leads the lane's shard. */
+    public void retire(Lane lane) {
+        if (lane.set != null) {
+            lane.set.lanes--;
+            lane.set = null;
+        }
     }
 
     /** Lets the append proceed now, or else in its turn. */
@@ -175,7 +187,7 @@ public final class FairQueue {
         long share = isShared()
                 ? proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : leastTenantBytes)
                 : windowBytes / 3;
-        return lane.tenantWindow == null || account.proposedBytes < Math.max(lane.tenantWindow.bytes(), share);
+        return lane.set == null || account.proposedBytes < Math.max(lane.set.window.bytes(), share);
     }
 
     private boolean isShared() {
@@ -244,28 +256,29 @@ public final class FairQueue {
         return first;
     }
 
-    /** The lane must have been {@linkplain #place placed}. */
-    public void proposed(Payer tenant, Lane lane, long bytes) {
-        accounts.computeIfAbsent(tenant, Account::new).proposedBytes += bytes;
+    /** The lane must have been {@linkplain #place placed}. The account is for saying what became of the proposal. */
+    public Account proposed(Payer tenant, Lane lane, long bytes) {
+        Account account = accounts.computeIfAbsent(tenant, Account::new);
+        account.proposedBytes += bytes;
         lane.movedAt = lane.proposedBytes == 0 ? clock.getAsLong() : lane.movedAt;
         lane.proposedBytes += bytes;
         proposedBytes += bytes;
+        return account;
     }
 
     /** A proposal has committed after this long. */
-    public void committed(Payer tenant, Lane lane, long bytes, long tookNanos) {
+    public void committed(Account account, Lane lane, long bytes, long tookNanos) {
         servedBytes += bytes;
         servedAppends++;
-        Account account = Objects.requireNonNull(accounts.get(tenant));
-        TenantWindow window = Objects.requireNonNull(lane.tenantWindow);
+        TenantWindow window = Objects.requireNonNull(lane.set).window;
         window.committed(bytes, account.proposedBytes, tookNanos, isShared(), clock.getAsLong());
         commitNanos = window.commitNanos();
         release(account, lane, bytes);
     }
 
     /** A proposal has been given up. */
-    public void abandoned(Payer tenant, Lane lane, long bytes) {
-        release(Objects.requireNonNull(accounts.get(tenant)), lane, bytes);
+    public void abandoned(Account account, Lane lane, long bytes) {
+        release(account, lane, bytes);
     }
 
     private void release(Account account, Lane lane, long bytes) {
@@ -328,10 +341,11 @@ public final class FairQueue {
         return accounts.values().stream().collect(Collectors.toMap(each -> each.tenant, each -> each.waitingBytes));
     }
 
-    /** Forgets the tenants that are idle, and notes how far each set's majority is. */
+    /** Forgets the tenants and sets that are idle, and notes how far each set's majority is. */
     public void eachSecond() {
         accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
-        tenantWindows.forEach((voters, window) -> window.setRoundTrip(
+        sets.values().removeIf(set -> set.lanes == 0);
+        sets.forEach((voters, set) -> set.window.setRoundTrip(
                 voters.stream().mapToLong(roundTrips::applyAsLong).sorted().toArray()[voters.size() / 2]));
     }
 

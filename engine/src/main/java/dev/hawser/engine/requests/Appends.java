@@ -10,25 +10,22 @@ import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.history.NeedsArchiveException;
+import dev.hawser.engine.liveness.DelayMeter;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardSet;
-import dev.hawser.protocol.ReadAhead;
-import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.pools.Payer;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
-import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.NotInMemoryException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,46 +40,30 @@ public final class Appends implements HostedShard.Listener {
     private static final Reply.Failure SLOW_DISK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "the leader could not read its index in time");
 
-    private final class Turn implements FairQueue.Waiter {
-        private final PendingWrite append;
+    /**
+     * What a node's shards share in proposing.
+     *
+     * @param saveQuotas a group reads on only once it has saved, so saves do not compete with events. All of its saves go
+     *     to one shard, so their quota is not divided.
+     */
+    public record Shared(Proposals proposals, DelayMeter meter, Quotas saveQuotas) {}
 
-        Turn(PendingWrite append) {
-            this.append = append;
-        }
-
-        @Override
-        public void proceed(long waitedNanos) {
-            append.deadline += waitedNanos;
-            set.failureDetector.score.meter.queued(waitedNanos);
-            decide(append);
-        }
-
-        @Override
-        public void refuse(Reply.Failure refusal) {
-            append.answer(refusal);
-        }
-    }
-
-    final FairQueue.Lane lane = new FairQueue.Lane();
+    final Proposer proposer;
     private final HostedShard shard;
     private final ShardSet set;
     private final Loop loop;
-    private final Proposals proposals;
-    /** In log order, all of one term. */
-    private final ArrayDeque<PendingWrite> proposed = new ArrayDeque<>(2);
+    private final Shared shared;
     /** Waiting for a leader to be known or ready. */
     private final List<Waits.Wait> parked = new ArrayList<>(0);
     private final Quotas quotas = new Quotas();
     private final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
-    private long proposedBytes;
-    /** Of the last term in which this replica proposed. */
-    private @Nullable RecentStreams written;
 
-    public Appends(HostedShard shard, ShardSet set, Proposals proposals) {
+    public Appends(HostedShard shard, ShardSet set, Shared shared) {
         this.shard = shard;
         this.set = set;
-        this.proposals = proposals;
+        this.shared = shared;
         loop = set.loop;
+        proposer = new Proposer(shard, loop, set.fairQueue, shared.proposals, shared.meter);
     }
 
     /** The engine makes one of these the listener of every shard. */
@@ -90,13 +71,28 @@ public final class Appends implements HostedShard.Listener {
         return (Appends) shard.listener;
     }
 
+    /** One of the node's own, which does not queue. */
+    public void appendOwn(UnsequencedAppend unsequenced, Consumer<Reply> reply) {
+        submit(new PendingAppend(loop, this, unsequenced, reply));
+    }
+
     /** Also for an append that has waited for something else, since many such can wake together. */
-    public void submit(PendingWrite append) {
+    void submit(PendingWrite append) {
         if (append.tenant == null) {
             decide(append);
         } else {
-            set.fairQueue.submit(append.tenant, lane, append.bytes, new Turn(append));
+            enqueue(append.tenant, append.bytes, append);
         }
+    }
+
+    void enqueue(Payer tenant, long bytes, FairQueue.Waiter waiter) {
+        set.fairQueue.submit(tenant, proposer, bytes, waiter);
+    }
+
+    void takeTurn(PendingWrite append, long waitedNanos) {
+        append.deadline += waitedNanos;
+        shared.meter.queued(waitedNanos);
+        decide(append);
     }
 
     private void decide(PendingWrite write) {
@@ -106,7 +102,7 @@ public final class Appends implements HostedShard.Listener {
         switch (write) {
             case PendingAppend append -> decidePlain(append);
             case PendingAtomic atomic when takesProposals() ->
-                new AtomicAppends(this, shard, set, proposals).decide(atomic);
+                new AtomicAppends(this, shard, set).decide(atomic);
             case PendingAtomic atomic -> redirect(atomic);
         }
     }
@@ -122,14 +118,12 @@ public final class Appends implements HostedShard.Listener {
         } else if (!takesProposals()) {
             redirect(append);
         } else if (isLookedUp(append) && !waitsFor(before, append) && !isRepeat(append) && !isFrozen(append)) {
-            PendingWrite newest = proposals.newest(append.unsequenced.streamKey());
-            long version = newest != null
-                    ? newest.lastVersion(append.unsequenced.streamKey())
-                    : committedVersion(append);
+            long newest = proposer.holding(append.unsequenced.streamKey());
+            long version = newest != 0 ? proposer.version(append.unsequenced.streamKey()) : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
                 admit(append, newest, version);
             } else if (before != null) {
-                retryAfter(before, append);
+                retryAfter(before.index, append);
             } else {
                 conflict(append, newest);
             }
@@ -141,11 +135,11 @@ public final class Appends implements HostedShard.Listener {
      * still open. Any other success has to wait for that one's.
      */
     private boolean waitsFor(@Nullable PendingAppend before, PendingAppend append) {
-        if (before == null || (Objects.requireNonNull(before.position).term() == shard.row.term()
+        if (before == null || (before.term == shard.row.term()
                 && !lookup(append).repeats())) {
             return false;
         }
-        retryAfter(before, append);
+        retryAfter(before.index, append);
         return true;
     }
 
@@ -188,13 +182,16 @@ public final class Appends implements HostedShard.Listener {
     }
 
     /** Applies the rules that depend on what the stream holds. */
-    private void admit(PendingAppend append, @Nullable PendingWrite newest, long version) {
+    private void admit(PendingAppend append, long newest, long version) {
         String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
         if (problem != null) {
             append.refuse(ErrorCode.BAD_REQUEST, problem);
         } else if (!PositionSaves.isSave(append.unsequenced) || append.checkedAgainst == version) {
-            propose(append, new EventBatch(version + 1, loop.platform.wallMillis(), append.unsequenced));
-        } else if (newest != null) {
+            EventBatch section = new EventBatch(version + 1, proposer.timeMillis(), append.unsequenced);
+            if (propose(append, section)) {
+                append.placed(loop, section);
+            }
+        } else if (newest != 0) {
             retryAfter(newest, append);
         } else {
             loop.platform.offload(false,
@@ -233,13 +230,8 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private boolean stillHold(AppendLookup lookup, UnsequencedAppend unsequenced) {
-        RecentStreams recent = writtenThisTerm();
         return lookup.committed() == shard.committed()
-                || (recent != null && recent.unchangedSince(unsequenced.streamKey(), lookup.committed()));
-    }
-
-    private @Nullable RecentStreams writtenThisTerm() {
-        return written != null && written.term() == shard.row.term() ? written : null;
+                || proposer.isUnchangedSince(unsequenced.streamKey(), lookup.committed());
     }
 
     private void redirect(PendingWrite append) {
@@ -261,9 +253,9 @@ public final class Appends implements HostedShard.Listener {
 
     /** Returns whether a proposal has one of the ids, in which case the append comes back when that is decided. */
     boolean waitsForIds(PendingWrite append, UnsequencedAppend events) {
-        for (Id128 key : events.eventKeys()) {
-            PendingWrite first = proposals.holding(key);
-            if (first != null) {
+        for (int at = 0; at < events.eventKeys().size(); at++) {
+            long first = proposer.holding(events.eventKeys().get(at));
+            if (first != 0) {
                 retryAfter(first, append);
                 return true;
             }
@@ -331,7 +323,8 @@ public final class Appends implements HostedShard.Listener {
         if (rest == null) {
             StoredPrefix all = Objects.requireNonNull(overlap.prefix());
             loop.counters.add(Counters.Kind.DUPLICATES, 1);
-            return new Reply.Appended(all.lastVersion(), token(all.lastEntry(), append.unsequenced.tenantId()), 0);
+            return new Reply.Appended(all.lastVersion(), proposer.token(all.lastEntry(), append.unsequenced.tenantId()),
+                    0);
         }
         append.stored = overlap.prefix();
         append.unsequenced = rest;
@@ -340,9 +333,9 @@ public final class Appends implements HostedShard.Listener {
         return null;
     }
 
-    private void conflict(PendingAppend append, @Nullable PendingWrite newest) {
+    private void conflict(PendingAppend append, long newest) {
         long version = committedVersion(append);
-        if (newest != null && version == append.expectedBeforeUnsequenced()) {
+        if (newest != 0 && version == append.expectedBeforeUnsequenced()) {
             retryAfter(newest, append);
         } else if (append.provedFresh) {
             append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT, whyNot(append, version), 0, version));
@@ -369,94 +362,40 @@ public final class Appends implements HostedShard.Listener {
                 + " and end the stream";
     }
 
-    void retryAfter(PendingWrite earlier, PendingWrite append) {
-        shard.awaitCommit(Objects.requireNonNull(earlier.position).index(), append.deadline, () -> submit(append),
+    void retryAfter(long earlier, PendingWrite append) {
+        shard.awaitCommit(proposer.indexToAwait(earlier), append.deadline, () -> submit(append),
                 () -> append.answer(shard.refusal()));
     }
 
-    void propose(PendingWrite append, EventsBody body) {
+    /** Returns false if the append is refused. */
+    boolean propose(PendingWrite append, EventsBody body) {
         append.weight = body.weight();
         Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, append.weight);
         if (noRoom != null) {
             append.answer(noRoom);
-        } else if (proposedBytes + append.weight > WINDOW_BYTES) {
+        } else if (proposer.weight() + append.weight > WINDOW_BYTES) {
             append.answer(Reply.Failure.burst(ReplicaDiagnosis.name(shard.id) + " has too many appends in flight"));
-        } else if (append.tenant != null && !(append.isSave() ? proposals.saveQuotas : quotas).spend(append.tenant,
+        } else if (append.bytesPerSecond() > 0 && !(append.isSave() ? shared.saveQuotas : quotas).spend(append.payer(),
                 append.bytesPerSecond(), append.weight, loop.now())) {
             append.refuse(ErrorCode.OVERLOADED,
                     "the tenant is over its quota of " + append.bytesPerSecond() + " bytes a second "
                             + (append.isSave() ? "for saves" : "on this shard"));
         } else {
-            append.position = shard.row.propose(body);
-            append.sections = body.sections();
-            remember(append.sections, append.position);
-            proposed.add(append);
-            proposedBytes += append.weight;
-            proposals.add(append);
-            append.proposedAt = loop.now();
-            set.failureDetector.score.meter.proposed();
-            if (append.tenant != null) {
-                set.fairQueue.proposed(append.tenant, lane, append.bytes);
-            }
-            if (append instanceof PendingAppend plain) {
-                startNext(plain);
-            }
+            proposer.add(append, body);
+            return true;
         }
+        return false;
     }
 
-    private void startNext(PendingAppend append) {
-        PendingAppend next = append.takeNext(loop);
-        if (next != null) {
-            next.follows = append;
-            loop.later(() -> submit(next));
-        }
-    }
-
-    private void remember(List<EventBatch> sections, LogPosition position) {
-        if (written == null || written.term() != position.term()) {
-            written = new RecentStreams(position.term(), position.index() - 1);
-            set.fairQueue.place(lane, shard.replica.log().configuration().voters());
-        }
-        for (EventBatch section : sections) {
-            written.wrote(section.unsequenced().streamKey(), position.index());
-        }
-    }
-
-    /** An entry at a waiting append's index may be another leader's, so the hash decides. */
     @Override
     public void onCommit() {
-        while (!proposed.isEmpty() && !shard.isDropped()) {
-            LogPosition position = Objects.requireNonNull(proposed.getFirst().position);
-            if (position.index() > shard.committed()
-                    || !(shard.row.leadsIn(position.term()) || shard.replica.log().holds(position))) {
-                return;
-            }
-            PendingWrite append = release();
-            append.committed = true;
-            set.failureDetector.score.meter.committed(append.proposedAt);
-            loop.counters.add(Counters.Kind.APPENDS, 1);
-            if (append.tenant != null) {
-                set.fairQueue.committed(append.tenant, lane, append.bytes, loop.now() - append.proposedAt);
-            }
-            append.answer(append.written(token(position, append.sections.getFirst().owner())));
-        }
+        proposer.answerCommitted();
     }
 
     @Override
     public void onChange() {
-        onCommit();
-        if (shard.isDropped() || !shard.replica.leads() || !shard.replica.isLed() || writtenThisTerm() == null) {
-            while (!proposed.isEmpty()) {
-                PendingWrite append = release();
-                if (append.tenant != null) {
-                    set.fairQueue.abandoned(append.tenant, lane, append.bytes);
-                }
-                set.failureDetector.score.meter.abandoned(append.proposedAt);
-                append.refuse(ErrorCode.OUTCOME_UNKNOWN,
-                        "the leader lost its majority or its place before the append was confirmed; retry it with the same"
-                                + " event ids");
-            }
-        }
+        proposer.answerCommitted();
+        proposer.review();
         if (!parked.isEmpty()) {
             List<Waits.Wait> waiting = List.copyOf(parked);
             parked.clear();
@@ -468,30 +407,5 @@ public final class Appends implements HostedShard.Listener {
     @Override
     public boolean waitInVain() {
         return !parked.isEmpty() && !shard.replica.reachesMajority();
-    }
-
-    private PendingWrite release() {
-        PendingWrite append = proposed.removeFirst();
-        proposedBytes -= append.weight;
-        proposals.remove(append);
-        return append;
-    }
-
-    String token(LogPosition position, Id128 tenantId) {
-        // The directory's entries belong to no tenant, and nothing reads them by token.
-        return shard.id == Shards.DIRECTORY
-                ? ""
-                : new Token(shard.id, position).encode(loop.cluster(), tenantId);
-    }
-
-    /** For {@link ReadAhead}: what {@link #submit} reads. */
-    long peekToSubmit(int depth) {
-        if (depth == 0) {
-            return proposedBytes + ReadAhead.field(written);
-        }
-        return depth == 1
-                ? lane.peek() + proposed.size() + shard.firstCommit + (written == null ? 0 : written.term())
-                : shard.row.term() + (written == null ? 0 : written.peek())
-                        + proposed.size();
     }
 }

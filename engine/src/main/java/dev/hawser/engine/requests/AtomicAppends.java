@@ -23,7 +23,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one shard's atomic appends. Unlike a plain append, one is never cut down to its new events: either none of its ids
@@ -33,13 +32,13 @@ final class AtomicAppends {
     private final Appends appends;
     private final HostedShard shard;
     private final ShardSet set;
-    private final Proposals proposals;
+    private final Proposer proposer;
 
-    AtomicAppends(Appends appends, HostedShard shard, ShardSet set, Proposals proposals) {
+    AtomicAppends(Appends appends, HostedShard shard, ShardSet set) {
         this.appends = appends;
         this.shard = shard;
         this.set = set;
-        this.proposals = proposals;
+        proposer = appends.proposer;
     }
 
     /** On the loop of a leader that takes proposals. All the lookups hold within this call, so they show one state of the log. */
@@ -76,8 +75,8 @@ final class AtomicAppends {
         long now = set.loop.platform.wallMillis();
         List<EventBatch> sections = new ArrayList<>(atomic.parts.size());
         for (PendingAtomic.Part part : atomic.parts) {
-            PendingWrite newest = proposals.newest(part.events.streamKey());
-            long version = newest != null ? newest.lastVersion(part.events.streamKey()) : committedVersion(part);
+            long newest = proposer.holding(part.events.streamKey());
+            long version = newest != 0 ? proposer.version(part.events.streamKey()) : committedVersion(part);
             if (!part.allows(version)) {
                 conflict(atomic, newest);
                 return;
@@ -87,6 +86,7 @@ final class AtomicAppends {
                 atomic.refuse(ErrorCode.BAD_REQUEST, problem);
                 return;
             }
+            part.lastVersion = version + part.events.eventKeys().size();
             if (part.isWritten()) {
                 sections.add(new EventBatch(version + 1, now, part.events));
             }
@@ -95,11 +95,11 @@ final class AtomicAppends {
     }
 
     /** Only committed versions are reported. If those all fit, the proposal that is in the way may yet be lost. */
-    private void conflict(PendingAtomic atomic, @Nullable PendingWrite inTheWay) {
+    private void conflict(PendingAtomic atomic, long inTheWay) {
         List<PendingAtomic.Part> failed = atomic.parts.stream().filter(part -> !part.allows(committedVersion(part)))
                 .toList();
         if (failed.isEmpty()) {
-            appends.retryAfter(Objects.requireNonNull(inTheWay), atomic);
+            appends.retryAfter(inTheWay, atomic);
         } else if (atomic.provedFresh) {
             PendingAtomic.Part first = failed.getFirst();
             atomic.answer(Reply.Failure.ofConflicts(
@@ -150,7 +150,7 @@ final class AtomicAppends {
             versions.add(version);
         }
         set.loop.counters.add(Counters.Kind.DUPLICATES, 1);
-        return new Reply.Atomic(versions, appends.token(entry.position(), repeating.tenantId()), true);
+        return new Reply.Atomic(versions, proposer.token(entry.position(), repeating.tenantId()), true);
     }
 
     private static Reply overlap(UnsequencedAppend repeating, UnsequencedAppend apart, int event) {

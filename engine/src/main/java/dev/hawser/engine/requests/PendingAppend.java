@@ -4,16 +4,17 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
+import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An append on its way through the leader. */
-public final class PendingAppend extends PendingWrite {
+final class PendingAppend extends PendingWrite {
     final long expectedVersion;
     /** The events that are not known to be stored: at first all of them, and then those after {@link #stored}. */
     UnsequencedAppend unsequenced;
@@ -29,17 +30,21 @@ public final class PendingAppend extends PendingWrite {
     /** In a batch, the previous append to the same stream, if it had only been proposed when this one started. */
     @Nullable
     PendingAppend follows;
+    /** In a batch, whether it is to be decided in the turn of its pack. For the loop alone. */
+    boolean isDueWithPack;
+    private long lastVersion;
+    private int written;
 
     /** One of the node's own. */
-    public PendingAppend(LoopView loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
-        super(loop, null, 0, null, reply);
+    PendingAppend(LoopView loop, Appends appends, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
+        super(loop, appends, reply);
         this.unsequenced = unsequenced;
         expectedVersion = Request.Append.ANY_VERSION;
     }
 
-    PendingAppend(LoopView loop, Request.Append request, Tenant owner, long bytes, Permit permit,
-            Consumer<Reply> reply) {
-        super(loop, owner, bytes, permit, reply);
+    PendingAppend(LoopView loop, Request.Append request, Admitted admitted, long bytes, Consumer<Reply> reply) {
+        super(loop, admitted, bytes, reply);
+        Tenant owner = admitted.owner();
         unsequenced = new UnsequencedAppend(owner.id(), owner.name(), request.stream(),
                 Id128.random(loop.platform.random()), request.events());
         expectedVersion = request.expectedVersion();
@@ -62,7 +67,21 @@ public final class PendingAppend extends PendingWrite {
 
     @Override
     Reply written(String token) {
-        return new Reply.Appended(sections.getFirst().lastVersion(), token, unsequenced.eventKeys().size());
+        return new Reply.Appended(lastVersion, token, written);
+    }
+
+    /** It has its place in the log, so the next may start: with its pack if this one kept to its own, and otherwise alone. */
+    void placed(Loop loop, EventBatch section) {
+        lastVersion = section.lastVersion();
+        written = unsequenced.eventKeys().size();
+        PendingAppend following = takeNext(loop);
+        if (following != null) {
+            following.follows = this;
+            following.isDueWithPack = isDueWithPack;
+            if (!isDueWithPack) {
+                loop.later(following);
+            }
+        }
     }
 
     /** Hands over {@link #next}, whose time starts now. */
@@ -85,15 +104,5 @@ public final class PendingAppend extends PendingWrite {
     /** The version at which the stream must be for {@link #unsequenced} to be written. */
     long expectedBeforeUnsequenced() {
         return stored == null ? expectedVersion : stored.expectedByRest(expectedVersion);
-    }
-
-    @Override
-    long peek(int depth) {
-        if (depth == 0) {
-            return bytes + ReadAhead.field(position);
-        }
-        return unsequenced.peek(depth - 1) + (position == null ? 0 : position.index())
-                + (lookup == null ? 0 : lookup.version())
-                + (tenant == null ? 0 : depth == 1 ? ReadAhead.field(tenant.name()) : tenant.name().hashCode());
     }
 }

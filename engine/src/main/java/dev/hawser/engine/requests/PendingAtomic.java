@@ -11,10 +11,7 @@ import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +24,8 @@ final class PendingAtomic extends PendingWrite {
         final UnsequencedAppend events;
         @Nullable
         AppendLookup lookup;
+        /** At which the proposal leaves the stream. */
+        long lastVersion;
 
         private Part(long expectedVersion, UnsequencedAppend events) {
             this.expectedVersion = expectedVersion;
@@ -44,9 +43,9 @@ final class PendingAtomic extends PendingWrite {
 
     final List<Part> parts;
 
-    PendingAtomic(LoopView loop, Request.Atomic request, Tenant owner, long bytes, Permit permit,
-            Consumer<Reply> reply) {
-        super(loop, owner, bytes, permit, reply);
+    PendingAtomic(LoopView loop, Request.Atomic request, Admitted admitted, long bytes, Consumer<Reply> reply) {
+        super(loop, admitted, bytes, reply);
+        Tenant owner = admitted.owner();
         // Each section has a seed of its own, since the receipt of a lone event shows it.
         parts = request.appends().stream().map(part -> new Part(part.expectedVersion(),
                 new UnsequencedAppend(owner.id(), owner.name(), part.stream(), Id128.random(loop.platform.random()),
@@ -88,9 +87,6 @@ final class PendingAtomic extends PendingWrite {
 
     @Override
     Reply written(String token) {
-        Iterator<EventBatch> section = sections.iterator();
-        List<Long> versions = new ArrayList<>(parts.size());
-        parts.forEach(part -> versions.add(part.isWritten() ? section.next().lastVersion() : part.expectedVersion));
-        return new Reply.Atomic(versions, token, false);
+        return new Reply.Atomic(parts.stream().map(part -> part.lastVersion).toList(), token, false);
     }
 }

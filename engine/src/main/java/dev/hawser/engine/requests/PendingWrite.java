@@ -3,19 +3,18 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.pools.Payer;
-import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.EventBatch;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What is to become one entry, on its way through the leader. */
-public abstract sealed class PendingWrite extends Pending permits PendingAppend, PendingAtomic {
+/** What is written whole or not at all, on its way through the leader. Posted to the loop, it joins the queue. */
+abstract sealed class PendingWrite extends Pending implements Runnable, FairQueue.Waiter
+        permits PendingAppend, PendingAtomic {
+    private final Appends appends;
     /** Null for the node's own appends, which do not queue. */
     final @Nullable Payer tenant;
     private final @Nullable Tenant owner;
@@ -27,19 +26,45 @@ public abstract sealed class PendingWrite extends Pending permits PendingAppend,
     boolean provedFresh;
 
     /** As proposed. */
-    List<EventBatch> sections = List.of();
     int weight;
-    long proposedAt;
+    long term;
+    long index;
     @Nullable
-    LogPosition position;
+    PendingWrite nextInEntry;
     boolean committed;
 
-    PendingWrite(LoopView loop, @Nullable Tenant owner, long bytes, @Nullable Permit permit, Consumer<Reply> reply) {
-        super(loop, permit, reply);
-        tenant = owner == null ? null : Payer.tenant(owner.name());
-        this.owner = owner;
+    PendingWrite(LoopView loop, Admitted admitted, long bytes, Consumer<Reply> reply) {
+        super(loop, admitted.permit(), reply);
+        appends = admitted.appends();
+        tenant = admitted.payer();
+        owner = admitted.owner();
         this.bytes = bytes;
+        deadline = admitted.arrivedAt() + loop.timeouts.request();
+    }
+
+    /** One of the node's own. */
+    PendingWrite(LoopView loop, Appends appends, Consumer<Reply> reply) {
+        super(loop, null, reply);
+        this.appends = appends;
+        tenant = null;
+        owner = null;
+        bytes = 0;
         deadline = loop.platform.nanos() + loop.timeouts.request();
+    }
+
+    @Override
+    public final void run() {
+        appends.submit(this);
+    }
+
+    @Override
+    public final void proceed(long waitedNanos) {
+        appends.takeTurn(this, waitedNanos);
+    }
+
+    @Override
+    public final void refuse(Reply.Failure refusal) {
+        answer(refusal);
     }
 
     /** Looks up its streams and ids before it reaches the loop, as {@link AppendLookup#ahead} does. */
@@ -56,7 +81,9 @@ public abstract sealed class PendingWrite extends Pending permits PendingAppend,
 
     /** The tenant's quota on this shard, or for a save its whole quota, or 0. */
     final long bytesPerSecond() {
-        return owner == null ? 0 : Math.ceilDiv(owner.bytesPerSecond(), isSave() ? 1 : owner.shards().width());
+        return owner == null || owner.bytesPerSecond() == 0
+                ? 0
+                : Math.ceilDiv(owner.bytesPerSecond(), isSave() ? 1 : owner.shards().width());
     }
 
     /** By this node's directory as it is now. A frozen tenant's readers can still save their positions. */
@@ -65,22 +92,8 @@ public abstract sealed class PendingWrite extends Pending permits PendingAppend,
         return now != null && now.frozen() && !isSave();
     }
 
-    /** The version at which its entry leaves one of the streams that it writes. */
-    final long lastVersion(Id128 streamKey) {
-        for (int at = sections.size() - 1;; at--) {
-            if (sections.get(at).unsequenced().streamKey().equals(streamKey)) {
-                return sections.get(at).lastVersion();
-            }
-        }
-    }
-
     @Override
     final Payer payer() {
         return tenant != null ? tenant : Payer.OPERATORS;
-    }
-
-    /** For {@link ReadAhead}. */
-    long peek(int depth) {
-        return bytes;
     }
 }

@@ -59,7 +59,6 @@ public final class RequestHandler {
     private final Reads reads;
     private final FeedReads feeds;
     private final Admission admission;
-    private final Arrivals arrivals;
     private final AtomicInteger awaitingDirectory = new AtomicInteger();
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
@@ -74,7 +73,6 @@ public final class RequestHandler {
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
         feeds = new FeedReads(shards, reads, lostTenants);
-        arrivals = new Arrivals(loop);
         admission = new Admission(shards.fairQueue, loop.now());
     }
 
@@ -292,28 +290,33 @@ public final class RequestHandler {
             return DISK_STUCK;
         }
         long bytes = Footprint.of(write);
-        Reply.Failure refusal = admission.admit(Payer.tenant(tenant.name()), Appends.of(shard).lane, reservation, bytes,
+        Admitted admitted = new Admitted(Appends.of(shard), tenant, Payer.tenant(tenant.name()), permit,
                 loop.platform.nanos());
+        Reply.Failure refusal = admission.admit(admitted.payer(), admitted.appends().proposer, reservation, bytes,
+                admitted.arrivedAt());
         if (refusal != null) {
             return refusal;
         }
         switch (write) {
-            case Request.Append append -> start(shard, new PendingAppend(loop, append, tenant, bytes, permit, reply));
+            case Request.Append append -> start(shard, new PendingAppend(loop, append, admitted, bytes, reply));
             case Request.Batch batch ->
-                new PendingBatch(loop, batch, reply, append -> start(shard, append)).start(tenant, permit);
-            case Request.Atomic atomic -> start(shard, new PendingAtomic(loop, atomic, tenant, bytes, permit, reply));
+                new PendingBatch(loop, batch, admitted, reply).start(append -> lookAhead(shard, append));
+            case Request.Atomic atomic -> start(shard, new PendingAtomic(loop, atomic, admitted, bytes, reply));
         }
         return null;
     }
 
     private void start(HostedShard shard, PendingWrite pending) {
+        lookAhead(shard, pending);
+        loop.post(pending);
+    }
+
+    private void lookAhead(HostedShard shard, PendingWrite pending) {
         try {
             pending.lookAhead(shards.histories().inMemory, shard);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
-            return;
         }
-        arrivals.add(shard, pending);
     }
 
     private @Nullable Reply read(Request.Read read, Tenant tenant, PendingRead pending) {

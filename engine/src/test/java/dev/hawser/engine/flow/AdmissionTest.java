@@ -13,7 +13,9 @@ import dev.hawser.testkit.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ class AdmissionTest {
         final Reservation reservation;
         final long arrivedAt = now;
         long proposedAt;
+        FairQueue.Account account;
 
         Append(Load load) {
             this.load = load;
@@ -63,7 +66,7 @@ class AdmissionTest {
         public void proceed(long waitedNanos) {
             proposedAt = now;
             queue.place(lane, List.of(1, 2, 3));
-            queue.proposed(tenant, lane, BYTES);
+            account = queue.proposed(tenant, lane, BYTES);
             if (!lane.equals(stalledLane)) {
                 pipe.add(this);
             }
@@ -114,7 +117,7 @@ class AdmissionTest {
             now += MILLI;
             for (int n = 0; n < capacity && !pipe.isEmpty() && now - pipe.peek().proposedAt >= commitNanos; n++) {
                 Append append = pipe.remove();
-                queue.committed(append.tenant, append.lane, BYTES, now - append.proposedAt);
+                queue.committed(append.account, append.lane, BYTES, now - append.proposedAt);
                 append.reservation.close();
                 append.load.committed.add(append.number);
                 append.load.longestWait = Math.max(append.load.longestWait, now - append.arrivedAt);
@@ -134,6 +137,23 @@ class AdmissionTest {
 
     private static void assertAllServed(Load load) {
         assertEquals(List.of(0, 0, load.offered), List.of(load.refused, load.toldToRetry, load.committed.size()));
+    }
+
+    @Test
+    void aReplicaSetIsForgottenOnceNoLaneIsInIt() {
+        Set<Integer> asked = new TreeSet<>();
+        queue = new FairQueue(Settings.of(1, 600, 600_000, 4L << 30, 8), () -> now, () -> true,
+                node -> asked.add(node) ? 1 : 0, later::add);
+        queue.place(lanes.get(0), List.of(1, 2, 3));
+        queue.place(lanes.get(1), List.of(1, 4, 5));
+        queue.place(lanes.get(2), List.of(1, 4, 5));
+        queue.place(lanes.get(3), List.of(1, 6, 7));
+
+        queue.place(lanes.get(0), List.of(1, 2, 8));
+        queue.retire(lanes.get(2));
+        queue.retire(lanes.get(3));
+        queue.eachSecond();
+        assertEquals(Set.of(1, 2, 4, 5, 8), asked);
     }
 
     @Test

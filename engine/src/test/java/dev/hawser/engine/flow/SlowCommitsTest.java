@@ -76,6 +76,7 @@ class SlowCommitsTest {
         final ReplicaSet set;
         final Payer tenant;
         final FairQueue.Lane lane;
+        FairQueue.Account account;
         final Reservation reservation;
         long proposedAt;
         long commitsAt;
@@ -92,7 +93,7 @@ class SlowCommitsTest {
         public void proceed(long waitedNanos) {
             proposedAt = now;
             leader.queue.place(lane, set.voters);
-            leader.queue.proposed(tenant, lane, BYTES);
+            account = leader.queue.proposed(tenant, lane, BYTES);
             set.freeAt = Math.max(set.freeAt, now * CAPACITY);
             commitsAt = set.commitsAt.applyAsLong(set.freeAt++ / CAPACITY);
             set.pipe.add(this);
@@ -105,7 +106,7 @@ class SlowCommitsTest {
         }
 
         void commit() {
-            leader.queue.committed(tenant, lane, BYTES, (now - proposedAt) * MILLI);
+            leader.queue.committed(account, lane, BYTES, (now - proposedAt) * MILLI);
             reservation.close();
             load.times.add(now - arrivedAt);
         }

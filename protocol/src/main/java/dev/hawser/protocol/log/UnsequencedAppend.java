@@ -1,13 +1,13 @@
 package dev.hawser.protocol.log;
 
+import dev.hawser.api.EncodedEvents;
 import dev.hawser.api.Event;
-import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class UnsequencedAppend {
      * @param seed unpredictable, and used for nothing else. The events' salts come from it.
      */
     public UnsequencedAppend(Id128 tenantId, String tenant, String stream, Id128 seed, List<Event> events) {
-        this(BatchFormat.V2, tenantId, tenant, stream, salt(seed, events));
+        this(BatchFormat.V2, encode(tenantId, tenant, stream, seed, events), tenant, stream);
     }
 
     /** In format 1, the events must have one salt and no metadata. */
@@ -54,16 +54,20 @@ public final class UnsequencedAppend {
     }
 
     UnsequencedAppend(BatchFormat format, byte[] encoded) {
+        this(format, encoded, null, null);
+    }
+
+    /** The names are decoded unless they are given. */
+    private UnsequencedAppend(BatchFormat format, byte[] encoded, @Nullable String tenant, @Nullable String stream) {
         BodyLayout layout = BodyLayout.of(format, encoded);
         this.format = format;
         this.encoded = encoded;
         streamAt = layout.streamAt(0);
         headerEnd = layout.headerEnd(0);
         timed = layout.hasFormat4Events();
-        WireReader in = new WireReader(encoded);
-        tenantId = Id128.read(in);
-        tenant = in.string();
-        stream = in.string();
+        tenantId = layout.tenantId();
+        this.tenant = tenant == null ? layout.tenant(encoded) : tenant;
+        this.stream = stream == null ? layout.stream(encoded, 0) : stream;
         streamKey = layout.streamKey(encoded, 0);
         Hash[] digests = new Hash[layout.events()];
         Id128[] keys = new Id128[digests.length];
@@ -80,17 +84,32 @@ public final class UnsequencedAppend {
         return ENTRY_BYTES + Math.max(encodedBytes, LEAST_EVENT_BYTES * events);
     }
 
-    /** No salt gives away another. So only a lone event takes the seed itself, which saves a hash. */
-    private static List<SaltedEvent> salt(Id128 seed, List<Event> events) {
-        if (events.size() == 1) {
-            return List.of(new SaltedEvent(seed, events.get(0)));
+    /** Events that came encoded stay in the array that they were read into. */
+    private static byte[] encode(Id128 tenantId, String tenant, String stream, Id128 seed, List<Event> events) {
+        if (events instanceof EncodedEvents read) {
+            WireWriter header = BatchFormat.V2.writeHeader(Sha256.scratch(), tenantId, tenant, stream, seed,
+                    read.size());
+            byte[] bytes = read.take(header.size());
+            if (bytes != null) {
+                ByteBuffer out = ByteBuffer.wrap(bytes);
+                System.arraycopy(header.array(), 0, bytes, 0, header.size());
+                for (int i = 0; i < read.size(); i++) {
+                    Id128 salt = salt(seed, i, read.size());
+                    out.putLong(read.saltAt(i), salt.high()).putLong(read.saltAt(i) + Long.BYTES, salt.low());
+                }
+                return bytes;
+            }
         }
         List<SaltedEvent> salted = new ArrayList<>(events.size());
         for (Event event : events) {
-            salted.add(
-                    new SaltedEvent(Id128.of(Sha256.of(seed.write(Domain.SALT.begin()).number(salted.size()))), event));
+            salted.add(new SaltedEvent(salt(seed, salted.size(), events.size()), event));
         }
-        return salted;
+        return BatchFormat.V2.encode(tenantId, tenant, stream, salted);
+    }
+
+    /** No salt gives away another. So only a lone event takes the seed itself, which saves a hash. */
+    private static Id128 salt(Id128 seed, int place, int events) {
+        return events == 1 ? seed : Id128.of(Sha256.of(seed.write(Domain.SALT.begin()).number(place)));
     }
 
     /** The same append without the events before {@code first}. */
@@ -191,12 +210,5 @@ public final class UnsequencedAppend {
 
     public int weight() {
         return weight;
-    }
-
-    /** For {@link ReadAhead}: what a leader reads of it, but for the payload. */
-    public long peek(int depth) {
-        return depth == 0
-                ? weight + ReadAhead.field(eventKeys)
-                : streamKey.low() + eventKeys.size() + eventDigests.size() + tenantId.low() + encoded.length;
     }
 }

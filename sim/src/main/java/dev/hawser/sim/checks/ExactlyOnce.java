@@ -38,7 +38,7 @@ final class ExactlyOnce extends Check {
 
     private final Map<List<String>, History.Fact> committed = new HashMap<>();
     private final Map<Event, List<Request.Append>> byLastEvent = new HashMap<>();
-    private final Set<History.Fact> claimed = new HashSet<>();
+    private final Set<List<Object>> claimed = new HashSet<>();
     /** Whether some attempt of an append wrote; false once a conflict has told a client that none did or can. */
     private final Map<Request.Append, Boolean> wrote = new HashMap<>();
 
@@ -62,7 +62,9 @@ final class ExactlyOnce extends Check {
             History.Fact first = committed.put(key(event), fact);
             require(first == null, () -> fact + " repeats " + first);
         }
-        if (fact.entry.body() instanceof EventBatch eventBatch && !Transfers.isTransfer(fact.entry)) {
+        for (EventBatch eventBatch : Transfers.isTransfer(fact.entry)
+                ? List.<EventBatch>of()
+                : fact.entry.body().sections()) {
             UnsequencedAppend unsequenced = eventBatch.unsequenced();
             require(fact.entry.shard() == DIRECTORY || byLastEvent
                     .getOrDefault(unsequenced.events().getLast(), List.of())
@@ -122,7 +124,7 @@ final class ExactlyOnce extends Check {
             world.reach(regrouped ? Landmark.REGROUPED_DUPLICATE : Landmark.DUPLICATE, call.boot);
         } else {
             require(appended.written() == eventBatch.unsequenced().events().size() && mayWrite(append, eventBatch)
-                    && fact.maker.equals(call.boot) && claimed.add(fact),
+                    && fact.maker.equals(call.boot) && claimed.add(List.of(fact, append.stream(), appended.version())),
                     () -> call + " gives " + Words.of(appended) + ", and did not write that as " + fact);
             settle(call, append, true);
             world.reach(regrouped ? Landmark.PARTLY_STORED : Landmark.APPENDED, call.boot);

@@ -40,9 +40,13 @@ final class MinorityRefuses extends Check {
 
     @Override
     public void made(History.Fact fact) {
-        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventsBody) {
-            require(count(fact.maker, fact.entry.events().stream().map(StoredEvent::event).toList(), -1),
-                    () -> fact + " is written after it was refused");
+        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventsBody body) {
+            List<List<Event>> appends = body.atomic()
+                    ? List.of(fact.entry.events().stream().map(StoredEvent::event).toList())
+                    : body.sections().stream().map(section -> section.unsequenced().events()).toList();
+            for (List<Event> events : appends) {
+                require(count(fact.maker, events, -1), () -> fact + " is written after it was refused");
+            }
         }
     }
 

@@ -59,7 +59,7 @@ final class TrueOutcomes extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (!failed.isEmpty() && fact.entry.body() instanceof EventBatch eventBatch) {
+        for (EventBatch eventBatch : failed.isEmpty() ? List.<EventBatch>of() : fact.entry.body().sections()) {
             Invocation call = failed.get(eventBatch.unsequenced().events().getLast());
             require(call == null, () -> call + " was called a failure, and commits as " + fact);
         }
