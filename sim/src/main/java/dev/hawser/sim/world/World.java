@@ -16,6 +16,9 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.Restored;
 import dev.hawser.restore.Seed;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -166,7 +169,7 @@ public final class World {
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
                 .open(request instanceof Request.Write append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
         boolean excused = history.mayBeMisled(boot, request);
-        boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
+        boot.later(delayNanos, () -> boot.engine().handle(asReceived(request), reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             reservation.close();
             call.answer(reply);
@@ -178,6 +181,20 @@ public final class World {
             }
         }));
         return call;
+    }
+
+    /** A node takes a write's events as its client port reads them. */
+    private static Request asReceived(Request request) {
+        if (!(request instanceof Request.Write)) {
+            return request;
+        }
+        WireWriter out = new WireWriter();
+        request.write(out);
+        try {
+            return WireReader.whole(out.toBytes(), Request::read);
+        } catch (MalformedException onlyHttpsCouldBringIt) {
+            return request;
+        }
     }
 
     /** About the usual time, and once in a while many times more. */
