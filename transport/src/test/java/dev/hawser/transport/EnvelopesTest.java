@@ -1,13 +1,16 @@
 package dev.hawser.transport;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -28,6 +31,27 @@ class EnvelopesTest {
             APPENDED.write(out);
             out.string("added");
         }));
+    }
+
+    /** Every call begins with one, and a node of that release refuses a request with an added field. */
+    @Test
+    void aLookupIsAsTheReleaseBeforeReadsIt() {
+        WireWriter out = new WireWriter();
+        new Request.Locate("k", "t", 5).write(out);
+
+        assertArrayEquals(new byte[]{3, 1, 'k', 1, 't', 5}, out.toBytes());
+    }
+
+    @Test
+    void aKeyDelimiterComesBehindARefusalForTheReleaseBefore() {
+        Reply.Located located = new Reply.Located(new ShardRange(1, 2, 3, "/"));
+        WireWriter out = new WireWriter();
+        located.write(out);
+        WireReader old = new WireReader(out.toBytes());
+
+        assertEquals(List.of(6, 0, 0), List.of(old.u8(), old.u8(), old.u8()));
+        assertTrue(old.string().contains("upgrade the client"));
+        assertEquals(located.shards(), ((Reply.Located) reply(located::write)).shards());
     }
 
     @Test

@@ -13,11 +13,14 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
@@ -47,10 +50,11 @@ import java.util.stream.IntStream;
  */
 public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
-    private static final Pattern PROVED = Pattern.compile("(Append|Copy|VoteResponse|Cosignature|CheckpointMessage"
-            + "|Entries\\.(block|seal)|RepairResponse|Vouched|SealedResign|AnnounceTerm\\.proof"
-            + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
-            + "|VoteRequest\\.shard");
+    private static final Pattern PROVED = Pattern
+            .compile("(Append|Copy|VoteResponse(?!\\.lost)|Cosignature|CheckpointMessage"
+                    + "|Entries\\.(block|seal)|RepairResponse|Vouched|SealedResign|AnnounceTerm\\.proof"
+                    + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
+                    + "|VoteRequest\\.shard");
     /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
     private static final int FRAMES_EACH = 400;
     private static final int FRAMES_EACH_MESSAGE = 40;
@@ -142,6 +146,7 @@ public final class Liar implements Watcher {
             claimArchived(boot, to, batch);
             if (world.history.directory().level() >= Build.FOURTH_LEVEL) {
                 claimRecovered(boot, to, batch);
+                claimLost(boot, to, batch);
             }
             Id128 roll = new Id128(batch.shard(), batch.first().index());
             sent(boot, to, new Message.Trial(1, new byte[]{4}));
@@ -168,6 +173,16 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.ReadBack(shard, 0, batch.end()));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
                 new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
+    }
+
+    /** In a pre-vote, for which nobody has asked. */
+    private void claimLost(Boot boot, int to, SealedBatch batch) {
+        Ballot ballot = new Ballot(batch.shard(), batch.end().term() + 1, true, to, 1, batch.end(),
+                new Electorate(0, 0));
+        Incarnation incarnation = new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED);
+        sent(boot, to, new Message.VoteResponse(batch.shard(), ballot,
+                new Vote(incarnation, liar.signer().seal(ballot.digest(world.cluster(), incarnation))),
+                List.of(dice.pick(world.history.configuration(batch.shard()).voters()))));
     }
 
     /** Of a recovery that only the liar has signed. */
