@@ -44,6 +44,9 @@ public final class History implements StoreReads {
     private static final Source NOTHING = (_, _, _) -> {
         throw new NeedsArchiveException();
     };
+    private static final Shelf OUT_OF_REACH = new Shelf(_ -> {
+        throw new NotInMemoryException();
+    }, (_, _) -> {});
 
     private final Histories shared;
     private final Store store;
@@ -268,12 +271,15 @@ public final class History implements StoreReads {
 
     private PageReader heads(StoredBase stored) {
         int shard = stored.base().shard();
-        return new PageReader(shard, source(shard), shared.indexPages, new Shelf(page -> keptPage(stored.base(), page),
-                (page, bytes) -> {
-                    if (shared.headsBudget.isGivenUp(stored.base(), page.object())) {
-                        trims.shelve(page, bytes);
-                    }
-                }));
+        return new PageReader(shard, source(shard), shared.indexPages,
+                !readsDisk
+                        ? OUT_OF_REACH
+                        : new Shelf(page -> keptPage(stored.base(), page),
+                                (page, bytes) -> {
+                                    if (shared.headsBudget.isGivenUp(stored.base(), page.object())) {
+                                        trims.shelve(page, bytes);
+                                    }
+                                }));
     }
 
     private byte @Nullable [] keptPage(Base base, PageRef page) {
@@ -305,7 +311,7 @@ public final class History implements StoreReads {
             int shard = stored.base().shard();
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
-                    new PageReader(shard, source, shared.indexPages, shared.filters),
+                    new PageReader(shard, source, shared.indexPages, readsDisk ? shared.filters : OUT_OF_REACH),
                     new PageReader(shard, source, shared.volumePages));
             if (wait != null) {
                 lastRead = log;

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a lookup searches, at one moment. Only the first memtable changes. */
 final class IndexView {
+    private static final int REMEMBERED_STRETCHES = 64;
+
+    /** A final field lets threads share it without a lock. */
+    private record Stretch(long[] row) {}
+
     /** All lists are newest first. */
     final List<Memtable> memtables;
     final List<IndexTable> tables;
@@ -20,6 +25,8 @@ final class IndexView {
     private final TableSection[] ids;
     private final TableSection[] versions;
     private final TableSection[] stretches;
+    /** By incarnation, the last that was found, since a scan asks for the entries of one in turn. */
+    private final @Nullable Stretch[] remembered = new Stretch[REMEMBERED_STRETCHES];
 
     IndexView(List<Memtable> memtables, List<IndexTable> tables, Backlog backlog) {
         this.memtables = List.copyOf(memtables);
@@ -132,13 +139,24 @@ final class IndexView {
                 return Location.read(memtable.positions.words, at + 1, index);
             }
         }
-        long[] wanted = {Stretches.key(key)};
+        Stretch stretch = remembered[incarnation % REMEMBERED_STRETCHES];
+        if (stretch == null || Stretches.rowOf(stretch.row, key) < 0) {
+            stretch = findStretch(key, mayWait);
+            remembered[incarnation % REMEMBERED_STRETCHES] = stretch;
+        }
+        long[] row = stretch == null
+                ? null
+                : position(stretch.row[1], Stretches.rowOf(stretch.row, key), new long[]{key}, mayWait);
+        return row == null ? null : Location.read(row, 1, index);
+    }
+
+    private @Nullable Stretch findStretch(long position, boolean mayWait) {
+        long[] wanted = {Stretches.key(position)};
         for (TableSection section : stretches) {
             long number = section.mayHold(wanted[0], mayWait) ? section.seek(wanted, mayWait) : -1;
-            for (long[] stretch; (stretch = section.row(number++, wanted, 1)) != null;) {
-                if (Stretches.rowOf(stretch, key) >= 0) {
-                    long[] row = position(stretch[1], Stretches.rowOf(stretch, key), new long[]{key}, mayWait);
-                    return row == null ? null : Location.read(row, 1, index);
+            for (long[] row; (row = section.row(number++, wanted, 1)) != null;) {
+                if (Stretches.rowOf(row, position) >= 0) {
+                    return new Stretch(row);
                 }
             }
         }
@@ -164,7 +182,9 @@ final class IndexView {
             // It has been written again, and the row has moved.
             return section.mayHold(key[0], mayWait) ? section.find(key, mayWait) : null;
         }
-        section.needRows(number, number, mayWait);
+        if (!mayWait) {
+            section.needRows(number, number, false);
+        }
         return section.row(number, key, 1);
     }
 }

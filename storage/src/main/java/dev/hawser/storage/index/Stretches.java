@@ -29,7 +29,7 @@ final class Stretches implements TableBuilder.Rows {
     /** The number of the position's row in the file that the stretch names, or -1 if it is not in the stretch. */
     static long rowOf(long[] stretch, long position) {
         long first = (stretch[2] >>> BITS) & MASK;
-        return (position & MASK) < first || (position & MASK) > (stretch[2] & MASK)
+        return stretch[0] != key(position) || (position & MASK) < first || (position & MASK) > (stretch[2] & MASK)
                 ? -1
                 : (stretch[2] >>> (2 * BITS)) + (position & MASK) - first;
     }
