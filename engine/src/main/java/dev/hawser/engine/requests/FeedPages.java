@@ -81,7 +81,7 @@ final class FeedPages {
 
     /** Returns the last index that it has passed, or -1 if memory ran out. */
     private long scan(long after, long committed, LongPredicate mayKeep) {
-        FeedSearch search = new FeedSearch(store, history, feed, tenant, after + 1);
+        FeedSearch search = new FeedSearch(store, history, feed, tenant, after + 1, committed);
         long through = after;
         int untilSearch = 0;
         for (int looks = 0; through < committed && looks < MOST_ENTRIES; looks++) {

@@ -57,7 +57,7 @@ class NarrowFeedsTest {
             Machine member = Archiving.members(s).getFirst();
             Reply.FeedPage old = page(s, member, feed(s, "old", "", 0, 0));
             assertEquals(5, old.events().size());
-            for (String stream : List.of("old", "new", "old", "new")) {
+            for (String stream : List.of("old", "new", "old", "new", "a", "b", "c", "d", "e", "f")) {
                 Archiving.commit(s, append(s, stream));
             }
             s.world.archive.set(Fault.DOWN, 1);
@@ -66,6 +66,7 @@ class NarrowFeedsTest {
             s.assume(s.world.history.version(Stage.TENANT, "old", trimmed) == 5);
             assertEquals(2, page(s, cold, feed(s, "new", "", 0, 0)).events().size());
             assertEquals(2, page(s, cold, feed(s, "old", "", trimmed, 0)).events().size());
+            assertEquals(2, page(s, cold, feed(s, null, "ol", trimmed, 0)).events().size());
         });
     }
 
