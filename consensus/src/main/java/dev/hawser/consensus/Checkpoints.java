@@ -62,6 +62,7 @@ final class Checkpoints {
         Gathering gathering = new Gathering(body, replica.host.now(), new TreeMap<>(),
                 voters(body).stream().filter(awaited).collect(Collectors.toCollection(TreeSet::new)), then);
         gatherings.add(gathering);
+        replica.row.stir();
         ask(gathering);
         return gathering;
     }
@@ -91,7 +92,6 @@ final class Checkpoints {
                 deferred.removeFirst();
             }
             deferred.add(ask);
-            replica.row.stir();
         }
         return null;
     }

@@ -58,6 +58,11 @@ final class ConfChangeSchedule {
         return reviewLater && (startsUnhurriedCopy(next) ? host.mayStartCopy() : host.mayStartBackgroundChange());
     }
 
+    boolean isIdle() {
+        return !reviewLater && !isMoving(replica)
+                && log.configuration().generation() == host.membership().settledGeneration(replica.shard);
+    }
+
     private boolean mayStep() {
         return leader.takesProposals() && log.configurationIsCommitted() && orderIsKnown();
     }

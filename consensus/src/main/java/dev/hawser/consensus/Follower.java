@@ -427,4 +427,9 @@ final class Follower implements Role {
     public boolean isSettled() {
         return electionTimer.isSettled();
     }
+
+    @Override
+    public boolean isCalm() {
+        return !declined && !electionTimer.hasResigned() && isLed();
+    }
 }

@@ -85,7 +85,6 @@ final class Inbox {
                 replica.countAck(from, synced.index(), ack.incarnation());
             } else if (ahead) {
                 ackTracker.ahead(from, ack);
-                replica.row.stir();
             }
         }
         QuorumReads reads = replica.reads();

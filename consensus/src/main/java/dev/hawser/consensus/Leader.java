@@ -289,4 +289,9 @@ final class Leader implements Role {
     public boolean isSettled() {
         return takesProposals() && !changing;
     }
+
+    @Override
+    public boolean isCalm() {
+        return !passOver.isNeeded() && stepDown.isQuorate() && schedule.isIdle();
+    }
 }

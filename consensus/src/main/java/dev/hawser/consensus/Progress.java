@@ -26,6 +26,7 @@ final class Progress implements Backlog {
     private final Leader owner;
     private final Host host;
     private final RaftLog log;
+    private final Row row;
     private final ElectionCertificate proof;
 
     private long boot;
@@ -57,6 +58,7 @@ final class Progress implements Backlog {
         this.owner = owner;
         host = replica.host;
         log = replica.log;
+        row = replica.row;
         offerAt = host.now();
         loadedAt = offerAt;
         boot = host.peers().boot(node);
@@ -295,11 +297,17 @@ final class Progress implements Backlog {
             host.reconsider(this);
         }
         load();
-        boolean settled = matched == log.lastIndex() && incarnation != null
-                && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED;
-        if (!settled && !loading && isOverdue(activeAt) && host.peers().hasRoom(node)) {
+        if (!hasEverything() && !loading && isOverdue(activeAt) && host.peers().hasRoom(node)) {
             probe();
         }
+    }
+
+    private boolean hasEverything() {
+        return matched == row.lastIndex() && recoveredId != 0;
+    }
+
+    boolean isAtRest() {
+        return (hasEverything() && !loading) || !host.peers().reachable(node);
     }
 
     private void probe() {

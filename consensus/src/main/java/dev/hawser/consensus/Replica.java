@@ -85,7 +85,11 @@ public final class Replica {
 
     /** Acts on a peer's message, or returns why not, having changed nothing. */
     public @Nullable Rejection receive(Verified verified) {
-        return Inbox.receive(this, verified);
+        Rejection rejection = Inbox.receive(this, verified);
+        if (rejection == null) {
+            row.stir();
+        }
+        return rejection;
     }
 
     void adopt(ElectionCertificate proof, int votedFor) {
@@ -149,7 +153,6 @@ public final class Replica {
 
     /** Adds a checked run to the log's end. */
     void append(Run run) {
-        row.stir();
         log.append(run);
         host.append(run);
         ackOnceStored();
@@ -384,6 +387,11 @@ public final class Replica {
         return !row.closed && row.seatedId != 0 && log.configurationIsCommitted() && !row.hasRuns() && role.isSettled()
                 && !ackTracker.hasAhead() && (reads == null || reads.isIdle())
                 && (checkpoints == null || !checkpoints.hasDeferred());
+    }
+
+    /** Whether it is settled, and none of its timers runs. */
+    boolean isCalm() {
+        return isSettled() && checkpoints == null && role.isCalm();
     }
 
     /** Ends this replica. Syncs, seals and reads that are still under way for it then change nothing. */

@@ -10,4 +10,7 @@ sealed interface Role permits Follower, Leader {
 
     /** Whether an entry of a block, an ack of one or a commit would change nothing in the role that is not in the {@link Row}. */
     boolean isSettled();
+
+    /** For a role that is settled: whether it waits for no time to pass. */
+    boolean isCalm();
 }

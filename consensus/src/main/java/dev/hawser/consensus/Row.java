@@ -55,6 +55,8 @@ public final class Row extends LogEnd {
     private final Host host;
     private final Observer observer;
     private boolean steady;
+    /** Whether the last tick found no timer running, and nothing but blocks has happened since. */
+    private boolean calm;
     private boolean watched;
     private volatile long storedCommit;
 
@@ -226,9 +228,31 @@ public final class Row extends LogEnd {
         return term;
     }
 
-    /** Has the replica hear of entries and commits again, until nothing in it waits for them. It is never wrong to call. */
-    public void stir() {
+    /** Has the replica hear of entries, commits and ticks again, until nothing in it waits. It is never wrong to call. */
+    void stir() {
         steady = false;
+        calm = false;
+    }
+
+    /** Call after a tick, with whether the node itself waits for nothing in this replica. */
+    public void ticked(boolean nodeIsCalm) {
+        calm = nodeIsCalm && replica.isCalm();
+    }
+
+    /** Whether a tick would find nothing to do, unless the node has had news of its peers or the directory. */
+    public boolean isAtRest() {
+        if (!calm) {
+            return false;
+        }
+        for (Progress progress : progresses) {
+            if (!progress.isAtRest()) {
+                return false;
+            }
+        }
+        boolean committed = committedIndex == lastIndex();
+        return leads
+                ? committed
+                : (committed || host.now() - commitSeenAt < host.timing().stagger()) && host.peers().leads(leader, shard);
     }
 
     void settle() {

@@ -50,6 +50,11 @@ final class StepDown {
         return waiting;
     }
 
+    /** Whether this turn's tick has found a majority that counts. */
+    boolean isQuorate() {
+        return quorateAt == host.now();
+    }
+
     /** Check-quorum. A restarted member still counts if everyone is here, since admitting it will then commit. */
     private boolean hasQuorum() {
         Peers peers = host.peers();

@@ -383,6 +383,7 @@ public final class Engine {
 
     public void useSigner(Signer newer) {
         flusher.use(newer);
+        loop.post(shards.timers::markAllDue);
     }
 
     public Signer signer() {

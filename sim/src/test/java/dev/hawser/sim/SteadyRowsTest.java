@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.Row;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Watcher;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -14,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class SteadyRowsTest {
     /** The fingerprint covers every frame, so one different decision shows. */
     @Test
-    void aClusterDoesExactlyTheSameWhenNoRowStaysSteady() {
+    void aClusterDoesExactlyTheSameWhenNoRowStaysSteady() throws ReflectiveOperationException {
+        VarHandle steady = MethodHandles.privateLookupIn(Row.class, MethodHandles.lookup()).findVarHandle(Row.class, "steady", boolean.class);
         LongAdder stirred = new LongAdder();
         Watcher stirrer = new Watcher() {
             @Override
@@ -22,7 +26,7 @@ class SteadyRowsTest {
                 boot.engine().directory().topology().shards().forEach(shard -> {
                     Replica replica = boot.engine().replica(shard);
                     if (replica != null && replica.row().isSteady()) {
-                        replica.row().stir();
+                        steady.set(replica.row(), false);
                         stirred.increment();
                     }
                 });

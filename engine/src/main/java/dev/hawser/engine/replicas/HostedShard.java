@@ -227,7 +227,9 @@ public final class HostedShard implements Observer {
         if (answering != mayAnswer() || ledBy != otherLeader() || listener.waitInVain()) {
             changed();
         }
-        return replica.tick();
+        boolean soon = replica.tick();
+        row.ticked(answering && !audit.isOpen());
+        return soon;
     }
 
     void drop() {

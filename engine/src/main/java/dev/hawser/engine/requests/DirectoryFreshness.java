@@ -29,6 +29,7 @@ public final class DirectoryFreshness {
 
     /** A shard's members are counted again once this part of its trust is spent, and not at every tick. */
     private static final int RENEWALS = 20;
+    private static final int STAGGERS = 32;
 
     private final ShardSet shards;
     private final AtomicLongArray shardsTrustedUntil;
@@ -128,9 +129,11 @@ public final class DirectoryFreshness {
         }
     }
 
+    /** Shards wait for up to twice the least gain. Thousands that fell due at one tick would hold up appends for milliseconds. */
     private void renewShards(long until, long leastGain) {
         for (int id = 0; id < shardsTrustedUntil.length(); id++) {
-            HostedShard shard = until - shardsTrustedUntil.get(id) > leastGain ? shards.get(id) : null;
+            long gain = leastGain + leastGain / STAGGERS * (id % STAGGERS);
+            HostedShard shard = until - shardsTrustedUntil.get(id) > gain ? shards.get(id) : null;
             if (shard != null && hasLevelMajority(shard)) {
                 shardsTrustedUntil.set(id, until);
             }

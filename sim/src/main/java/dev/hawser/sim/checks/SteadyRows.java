@@ -5,7 +5,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.World;
 
-/** A row takes and commits entries by itself only while nothing else in its replica waits for them. */
+/** A row takes and commits entries by itself, or lets ticks pass, only while nothing else in its replica waits for them. */
 final class SteadyRows extends Check {
     SteadyRows(World world) {
         super(world, "steady rows");
@@ -15,8 +15,8 @@ final class SteadyRows extends Check {
     public void stepped(Boot boot) {
         for (int shard = Shards.DIRECTORY; shard < boot.engine().directory().shardCount(); shard++) {
             Replica replica = boot.engine().replica(shard);
-            if (replica != null && replica.row().isSteady() && !replica.isSettled()) {
-                throw violation(boot + " has a steady row for shard " + shard + ", whose replica is not settled");
+            if (replica != null && (replica.row().isSteady() || replica.row().isAtRest()) && !replica.isSettled()) {
+                throw violation(boot + " has a steady or resting row for shard " + shard + ", whose replica is not settled");
             }
         }
     }
