@@ -159,7 +159,8 @@ public final class DelayMeter {
 
     private String cause(long before, long after, long roundTrip) {
         if (before >= after) {
-            return before == pause ? "pauses of the process" : "waits for the engine";
+            // A frame that came just before a pause has waited a little longer than it.
+            return 2 * pause >= before ? "pauses of the process" : "waits for the engine";
         }
         return after < 2 * roundTrip ? "round trips" : "commits";
     }
