@@ -70,6 +70,11 @@ public final class Blocks {
         return anyOpen || !unacked.isEmpty() || !due.isEmpty();
     }
 
+    /** Whether a block has been synced, and not yet acked. */
+    public boolean owesAcks() {
+        return !unacked.isEmpty();
+    }
+
     /** The first step of a flush. It can ask for flushes of replicas. */
     public void sendAcks() {
         for (HeldBlock block : unacked) {

@@ -252,7 +252,8 @@ public final class Row extends LogEnd {
         boolean committed = committedIndex == lastIndex();
         return leads
                 ? committed
-                : (committed || host.now() - commitSeenAt < host.timing().stagger()) && host.peers().leads(leader, shard);
+                : (committed || host.now() - commitSeenAt < host.timing().stagger())
+                        && host.peers().leads(leader, shard);
     }
 
     void settle() {

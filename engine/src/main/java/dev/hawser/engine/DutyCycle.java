@@ -87,13 +87,15 @@ final class DutyCycle {
         return Math.max(0, next - loop.platform.nanos());
     }
 
-    /** Commits and answers as acks arrive, and speaks once the turn's sync has ended or is clearly slow. */
+    /** Commits and answers as acks arrive, and speaks once a sync has ended or is clearly slow. The acks of a slow one go by themselves when it ends, since they would otherwise wait for most of another pause. */
     private long betweenFlushes() {
         takeArrivals();
-        if (awaitingSync && (!flusher.syncing() || loop.now() - sendDeadline >= 0)) {
+        if (awaitingSync && (!flusher.syncing() || flusher.owesAcks() || loop.now() - sendDeadline >= 0)) {
             awaitingSync = false;
             flusher.sealAndSend();
             loop.runDeferred();
+        } else if (linger.syncsFirst() && flusher.owesAcks()) {
+            flusher.sendAcks();
         }
         return Math.max(0, (awaitingSync ? sendDeadline : lingerUntil) - loop.platform.nanos());
     }

@@ -18,7 +18,8 @@ class SteadyRowsTest {
     /** The fingerprint covers every frame, so one different decision shows. */
     @Test
     void aClusterDoesExactlyTheSameWhenNoRowStaysSteady() throws ReflectiveOperationException {
-        VarHandle steady = MethodHandles.privateLookupIn(Row.class, MethodHandles.lookup()).findVarHandle(Row.class, "steady", boolean.class);
+        VarHandle steady = MethodHandles.privateLookupIn(Row.class, MethodHandles.lookup()).findVarHandle(Row.class,
+                "steady", boolean.class);
         LongAdder stirred = new LongAdder();
         Watcher stirrer = new Watcher() {
             @Override

@@ -187,6 +187,20 @@ public final class Flusher {
         }
         steady.closeAll();
         sealAll();
+        transmitAll();
+    }
+
+    public boolean owesAcks() {
+        return Objects.requireNonNull(blocks).owesAcks();
+    }
+
+    /** Between flushes. It costs a frame for each peer, and no signature. */
+    public void sendAcks() {
+        Objects.requireNonNull(blocks).sendAcks();
+        transmitAll();
+    }
+
+    private void transmitAll() {
         if (unsent) {
             unsent = false;
             lastSent = null;

@@ -16,7 +16,8 @@ final class SteadyRows extends Check {
         for (int shard = Shards.DIRECTORY; shard < boot.engine().directory().shardCount(); shard++) {
             Replica replica = boot.engine().replica(shard);
             if (replica != null && (replica.row().isSteady() || replica.row().isAtRest()) && !replica.isSettled()) {
-                throw violation(boot + " has a steady or resting row for shard " + shard + ", whose replica is not settled");
+                throw violation(
+                        boot + " has a steady or resting row for shard " + shard + ", whose replica is not settled");
             }
         }
     }
