@@ -140,20 +140,33 @@ public final class Blocks {
         HeldBlock taken = new HeldBlock(block, host.now());
         IntFunction<Verified> expanded = Gate.expand(verified, message);
         boolean atEase = Follower.takesAnyEntries(host);
+        // A short pass lets the processor wait for many rows at once.
+        @Nullable
+        Row[] heeding = new Row[block.size()];
+        for (int entry = 0; entry < heeding.length; entry++) {
+            heeding[entry] = rowThatHeeds(verified, message, entry);
+        }
+        boolean outdated = false;
         for (int entry = 0; entry < block.size(); entry++) {
             if (!message.skipped().get(entry)) {
-                Row row = rows.apply(block.shard(entry));
+                Row row = outdated ? rowThatHeeds(verified, message, entry) : heeding[entry];
                 if (row != null && row.takes(verified.from(), block, entry, kept, atEase)) {
                     taken.took(entry, row);
                 } else {
                     // It may follow, or replace, an entry that has been taken.
                     taken.store(host, block, kept);
                     unusual.accept(expanded.apply(entry));
+                    outdated = true; // It may have shown that the sender lies.
                 }
             }
         }
         taken.store(host, block, kept);
         hold(taken);
+    }
+
+    private @Nullable Row rowThatHeeds(Verified verified, Message.Entries message, int entry) {
+        Row row = rows.apply(message.block().shard(entry));
+        return row != null && row.heeds(verified.from(), message.block().term(entry), message.seal()) ? row : null;
     }
 
     private void hold(HeldBlock block) {

@@ -133,7 +133,7 @@ final class HeldBlock {
         return Integer.bitCount(ackers) == Objects.requireNonNull(members).others.length;
     }
 
-    /** Counts all that has been noted, in one visit to each row. A key may have been retired since its ack came. */
+    /** Counts all that has been noted. A key may have been retired since its ack came. */
     void count(Host host) {
         Membership membership = host.membership();
         uncounted.removeIf(
@@ -141,11 +141,22 @@ final class HeldBlock {
         if (uncounted.isEmpty() && !syncIsUncounted) {
             return;
         }
+        // Short passes let the processor wait for many rows at once.
+        int[] covering = new int[rows.length];
+        for (int entry = 0; entry < rows.length; entry++) {
+            Row row = rows[entry];
+            covering[entry] = row != null && row.stillHolds(terms[entry], cuts[entry]) ? (1 << uncounted.size()) - 1 : 0;
+        }
+        for (int entry = 0; entry < rows.length; entry++) {
+            if (covering[entry] != 0) {
+                covering[entry] = commit(entry, Objects.requireNonNull(rows[entry]), covering[entry]);
+            }
+        }
         boolean open = false;
         for (int entry = 0; entry < rows.length; entry++) {
             Row row = rows[entry];
             if (row != null) {
-                count(entry, row);
+                tally(entry, row, covering[entry]);
                 open |= row.leads || row.committedIndex < indexes[entry];
             }
         }
@@ -154,19 +165,22 @@ final class HeldBlock {
         uncounted.clear();
     }
 
-    /** Nearly always the acks that are counted together commit the entry, and its replica need not tally them. */
-    private void count(int entry, Row row) {
-        int covering = 0;
-        for (int i = 0; i < uncounted.size() && row.stillHolds(terms[entry], cuts[entry]); i++) {
-            covering |= uncounted.get(i).covers(entry, row) ? 1 << i : 0;
+    /** Nearly always the acks that are counted together commit the entry. Returns those of them that cover it, as bits. */
+    private int commit(int entry, Row row, int acks) {
+        int covering = acks;
+        for (int i = 0; i < uncounted.size(); i++) {
+            covering &= uncounted.get(i).covers(entry, row) ? -1 : ~(1 << i);
         }
-        boolean sameMembers = row.members.equals(members);
-        if (covering != 0 && sameMembers) {
+        if (covering != 0 && row.members.equals(members)) {
             row.commitIfAckedBy(Integer.bitCount(covering), indexes[entry]);
         }
-        for (; covering != 0; covering &= covering - 1) {
-            Heard ack = uncounted.get(Integer.numberOfTrailingZeros(covering));
-            row.onBlockAck(ack.verified.from().node(), sameMembers ? ack.seat : -1, indexes[entry]);
+        return covering;
+    }
+
+    private void tally(int entry, Row row, int covering) {
+        for (int left = covering; left != 0; left &= left - 1) {
+            Heard ack = uncounted.get(Integer.numberOfTrailingZeros(left));
+            row.onBlockAck(ack.verified.from().node(), row.members.equals(members) ? ack.seat : -1, indexes[entry]);
         }
         if (syncIsUncounted) {
             row.countSync(indexes[entry]);

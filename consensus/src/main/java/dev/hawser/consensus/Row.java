@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -114,15 +115,19 @@ public final class Row extends LogEnd {
         return distrusted != null && distrusted.node() == node && keyRank <= distrusted.keyRank();
     }
 
+    /** Whether the sender and the seal may bring this follower an entry of that term. */
+    boolean heeds(Peer from, long entryTerm, Seal seal) {
+        return follows(from.node(), entryTerm) && !distrusts(from.node(), from.keyRank())
+                && AppendRules.checkSealer(sealer, sealerKeyFloor, seal) == null;
+    }
+
     /**
-     * Takes an entry of a block, if {@link Follower#onAppend} would simply add it to the log's end.
+     * Takes an entry of a block that it {@link #heeds}, if {@link Follower#onAppend} would simply add it to the log's end.
      *
      * @param nodeIsAtEase whether this node takes any shard's entries
      */
     boolean takes(Peer from, Block block, int entry, BlockSeal seal, boolean nodeIsAtEase) {
-        if (!follows(from.node(), block.term(entry)) || distrusts(from.node(), from.keyRank())
-                || AppendRules.checkSealer(sealer, sealerKeyFloor, seal.onRoot()) != null
-                || !isExtendedBy(block, entry)) {
+        if (!isExtendedBy(block, entry)) {
             return false;
         }
         long bytes = TailBudget.bytesOfBatch(block.events(entry));

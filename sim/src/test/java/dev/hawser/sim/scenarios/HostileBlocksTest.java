@@ -168,6 +168,20 @@ class HostileBlocksTest {
         });
     }
 
+    @Test
+    void aKeyThatIsCaughtEarlierInTheSameBlock() {
+        Stage.play(s -> {
+            SealedBatch second = next(s);
+            s.commit(s.a);
+            s.settle();
+            LogPosition end = s.last(s.b);
+            s.deliver(s.a, s.b, block(s, second, next(s)));
+            s.until("there is an alarm", () -> !s.b.boot().alarms().isEmpty());
+            assertEquals(end, s.last(s.b));
+            s.operator.revokeKey(s.a);
+        });
+    }
+
     /** The long way finds that the second contradicts the first, and has another thread read that from the store. */
     @Test
     void anEntryThatWasTakenIsStoredBeforeALaterOneGoesTheLongWay() {
