@@ -42,7 +42,6 @@ final class Follower implements Role {
     private long proofAskedAt;
     /** All that one turn of the loop takes needs only one question. */
     private long acksAskedAt;
-    private long commitSeen = -1;
     private long remindedAt;
 
     Follower(Replica replica, @Nullable Candidate campaign) {
@@ -50,6 +49,7 @@ final class Follower implements Role {
         host = replica.host;
         log = replica.log;
         remindedAt = host.now();
+        replica.row.commitSeen = -1;
         electionTimer = new ElectionTimer(replica, campaign);
     }
 
@@ -393,8 +393,8 @@ final class Follower implements Role {
         }
         long commit = log.committedIndex();
         boolean atRest = commit == log.lastIndex();
-        if (commit != commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
-            commitSeen = commit;
+        if (commit != replica.row.commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
+            replica.row.commitSeen = commit;
             replica.row.commitSeenAt = host.now();
         } else if (host.now() - replica.row.commitSeenAt > commitPatience() && isLed()) {
             replica.row.commitSeenAt = host.now();

@@ -145,7 +145,9 @@ final class HeldBlock {
         int[] covering = new int[rows.length];
         for (int entry = 0; entry < rows.length; entry++) {
             Row row = rows[entry];
-            covering[entry] = row != null && row.stillHolds(terms[entry], cuts[entry]) ? (1 << uncounted.size()) - 1 : 0;
+            covering[entry] = row != null && row.stillHolds(terms[entry], cuts[entry])
+                    ? (1 << uncounted.size()) - 1
+                    : 0;
         }
         for (int entry = 0; entry < rows.length; entry++) {
             if (covering[entry] != 0) {

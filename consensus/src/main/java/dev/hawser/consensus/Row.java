@@ -43,9 +43,10 @@ public final class Row extends LogEnd {
     /** Whether some of the tail is charged to the node's {@link TailBudget}. */
     boolean charged;
 
-    /** A follower's: when it last heard its leader, and since when it has waited for the commit to move. */
+    /** A follower's: when it last heard its leader, and since when it has waited for the commit to pass that index. */
     long heardAt;
     long commitSeenAt;
+    long commitSeen;
 
     /** A leader's, in the order of {@link #members}. */
     Progress[] progresses = NOBODY;
@@ -145,6 +146,7 @@ public final class Row extends LogEnd {
     void awaitCommit() {
         if (committedIndex == lastIndex()) {
             commitSeenAt = host.now();
+            commitSeen = committedIndex;
         }
     }
 

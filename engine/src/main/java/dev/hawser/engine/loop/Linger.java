@@ -16,7 +16,15 @@ public final class Linger {
     /** With less room than this, waits for the core add more to the tail than a longer pause does. */
     private static final double AMPLE_ROOM = 0.5;
     /** The same for one core that is the node's own. A host that throttles also counts its own work for the machine. */
-    private static final double AMPLE_OWN_ROOM = 0.3;
+    private static final double AMPLE_OWN_ROOM = 0.35;
+    /**
+     * On such a core the slowest appends take two pauses, so the pause stretches only this far while the node keeps up. It
+     * has done so once this much room is left. journal/the-cycle.md has the measurements.
+     */
+    private static final double OWN_STRETCH = 1.4;
+    private static final double SCANT_OWN_ROOM = 0.2;
+    /** With less it is about to fall behind, which costs more than any pause. */
+    private static final double LAST_OWN_ROOM = 0.04;
     /** The pause is at its longest once there is this much less room than is ample. */
     private static final double STRAIN_SPAN = 0.3;
     /** Under load such a host shows itself every few minutes. */
@@ -90,9 +98,15 @@ public final class Linger {
     }
 
     private double busyMicros(long now) {
-        double ample = settings.small() && now - throttledUntil >= 0 ? AMPLE_OWN_ROOM : AMPLE_ROOM;
-        double strain = MachineLoad.strain(Math.min(room, partnersRoom), ample, STRAIN_SPAN);
-        return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
+        double least = Math.min(room, partnersRoom);
+        double usual = (double) settings.maxLingerMicros();
+        double longest = (double) strainedMicros(settings);
+        if (!settings.small() || now - throttledUntil < 0) {
+            return usual + MachineLoad.strain(least, AMPLE_ROOM, STRAIN_SPAN) * (longest - usual);
+        }
+        double stretched = Math.min(longest, OWN_STRETCH * usual);
+        return usual + MachineLoad.strain(least, AMPLE_OWN_ROOM, AMPLE_OWN_ROOM - SCANT_OWN_ROOM) * (stretched - usual)
+                + MachineLoad.strain(least, LAST_OWN_ROOM, LAST_OWN_ROOM) * (longest - stretched);
     }
 
     /** Whether a flush waits for its sync before it sends. That pays only if there are others' blocks to ack. */

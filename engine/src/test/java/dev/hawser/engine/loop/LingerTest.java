@@ -66,6 +66,14 @@ class LingerTest {
     }
 
     @Test
+    void onSuchACoreThePauseStaysShortUntilTheNodeIsAboutToFallBehind() {
+        Linger linger = afterASecond(4, true);
+        linger.observePartners(DoubleStream.of(0.05));
+        linger.observe(2100, 210, new MachineLoad(1, 0.9, 0), 1_050_000_000);
+        assertEquals(7e6, (double) linger.lingerNanos(), 1e3);
+    }
+
+    @Test
     void aCompilerThatGivesWayIsNoReasonToWaitUnlessTheHostThrottles() {
         assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0, 0.5)).lingerNanos());
         assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.1, 0.5)).lingerNanos());

@@ -1,56 +1,54 @@
 package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.MICRO;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Watcher;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** Busy nodes, which pause for 2.5 ms between flushes. */
 class CycleTest {
-    /** Counts one node's acks by whether they left in the first turn after a sync. */
-    private static final class Acks implements Watcher {
-        final Boot boot;
-        long synced;
-        int prompt;
-        int late;
+    private static final Shape BUSY = new Shape(5, 5, 10, 200 * MICRO, 20 * MICRO, 64,
+            Settings.DEFAULT_REPAIR_GRACE_MILLIS, false, true, false);
 
-        Acks(Boot boot) {
-            this.boot = boot;
-        }
+    /** A block waits half a pause for a sync of 2.1 ms. If its ack then waited for the next flush, it would take 5.5 in all. */
+    @Test
+    void aBlockIsAckedAsSoonAsItsSlowSyncEnds() {
+        WideLoad.play(BUSY, (s, load) -> {
+            load.rate = 400;
+            load.eventBytes = 10;
+            s.c.slowSyncs(MILLI); // For the write, and again for the sync.
+            load.run(0.5);
+            Map<Hash, Long> takenAt = new HashMap<>();
+            LongSummaryStatistics waits = new LongSummaryStatistics();
+            s.world.watch(new Watcher() {
+                @Override
+                public void took(Boot boot, Block block, int entry) {
+                    if (boot.machine.equals(s.c)) {
+                        takenAt.put(block.root(), s.world.scheduler.now());
+                    }
+                }
 
-        @Override
-        public void stepped(Boot stepped) {
-            synced = stepped.equals(boot) ? boot.store().synced() : synced;
-        }
-
-        @Override
-        public void sent(Boot from, int to, Message message) {
-            if (from.equals(boot) && message instanceof Message.BlockAck) {
-                prompt += boot.store().synced() > synced ? 1 : 0;
-                late += boot.store().synced() > synced ? 0 : 1;
-            }
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {200, 1100, 3000})
-    void aBlockIsAckedAsSoonAsItsSyncEnds(int diskMicros) {
-        WideLoad.play(new Shape(5, 5, 10, 200 * MICRO, diskMicros * MICRO, 64, Settings.DEFAULT_REPAIR_GRACE_MILLIS,
-                false, true, false), (s, load) -> {
-                    load.rate = 400;
-                    load.run(0.5);
-                    Acks acks = new Acks(s.c.boot());
-                    s.world.watch(acks);
-                    load.run(0.5);
-                    assertEquals(0, acks.late);
-                    assertTrue(acks.prompt > 100);
-                });
+                @Override
+                public void sent(Boot from, int to, Message message) {
+                    if (from.machine.equals(s.c) && message instanceof Message.BlockAck ack
+                            && takenAt.containsKey(ack.root())) {
+                        waits.accept(s.world.scheduler.now() - takenAt.remove(ack.root()));
+                    }
+                }
+            });
+            load.run(1);
+            assertTrue(waits.getCount() > 200 && waits.getAverage() < 4 * MILLI, waits::toString);
+        });
     }
 }
