@@ -393,7 +393,8 @@ final class Follower implements Role {
         }
         long commit = log.committedIndex();
         boolean atRest = commit == log.lastIndex();
-        if (commit != replica.row.commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
+        if (commit != replica.row.commitSeen
+                || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
             replica.row.commitSeen = commit;
             replica.row.commitSeenAt = host.now();
         } else if (host.now() - replica.row.commitSeenAt > commitPatience() && isLed()) {
