@@ -5,7 +5,6 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -51,15 +50,23 @@ public final class ExportPage {
     /**
      * Reads a page from {@code first} to at most {@code last}. It starts with the number of entries in it.
      *
-     * @param batches gives the run that holds an index
+     * @param headers may give the header of an entry that is not the tenant's, which is then not read
+    * @param entries gives an entry among some around it
      * @param hasTime ends the page early, after one run at least, by saying no
      */
-    public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last,
+    public static byte[] encode(LongFunction<@Nullable Header> headers, LongFunction<List<Entry>> entries,
+            Id128 tenantId, long first, long last,
             BooleanSupplier hasTime) {
         WireWriter out = new WireWriter(1 << 16).i64(0);
         long next = first;
         while (next <= last && out.size() < BYTES && (next == first || hasTime.getAsBoolean())) {
-            for (Entry entry : batches.apply(next).entries()) {
+            Header header = headers.apply(next);
+            if (header != null) {
+                header.write(out.bool(false));
+                next++;
+                continue;
+            }
+            for (Entry entry : entries.apply(next)) {
                 if (entry.index() == next && next <= last && out.size() < BYTES) {
                     if (entry.body().owner().equals(tenantId)) {
                         entry.write(out.bool(true));

@@ -9,7 +9,6 @@ import dev.hawser.api.Event;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;
 import java.io.ByteArrayInputStream;
@@ -166,7 +165,7 @@ class ExportTest {
         List<Entry> small = IntStream.range(0, 5).mapToObj(i -> world.add(0,
                 world.eventBatch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[1])))).toList();
         long first = small.getFirst().index();
-        byte[] page = ExportPage.encode(index -> new SealedBatch(List.of(small.get((int) (index - first))), null),
+        byte[] page = ExportPage.encode(_ -> null, index -> List.of(small.get((int) (index - first))),
                 world.acme, first, first + 4, () -> false);
         assertEquals(1, new ExportPage(world.cluster, page).count());
     }
@@ -178,7 +177,7 @@ class ExportTest {
                 .toList();
         assertEquals(3,
                 new ExportPage(world.cluster,
-                        ExportPage.encode(_ -> new SealedBatch(large, null), world.acme, 8, 11, () -> true))
+                        ExportPage.encode(_ -> null, _ -> large, world.acme, 8, 11, () -> true))
                         .count());
     }
 }

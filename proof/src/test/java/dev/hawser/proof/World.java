@@ -22,7 +22,6 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SaltedEvent;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -214,7 +213,7 @@ final class World {
 
     /** The page that holds one entry, as {@code viewer} is shown it. */
     static byte[] page(Entry entry, Id128 viewer) {
-        return ExportPage.encode(_ -> new SealedBatch(List.of(entry), null), viewer, entry.index(), entry.index(),
+        return ExportPage.encode(_ -> null, _ -> List.of(entry), viewer, entry.index(), entry.index(),
                 () -> true);
     }
 

@@ -30,22 +30,31 @@ public final class CutFinder {
     private final Retirements known;
     private final HistoryChoice choice;
     private final boolean readsVolumes;
+    private final Set<Hash> audited;
     private final LongConsumer progress;
 
     /**
      * @param known from the operator's own files, since the archive may hide a retirement
      * @param readsVolumes false checks only what a replica starts from. The rest is still checked whenever it is read.
+     * @param audited bases whose volumes, and all before them, need not be read again
      * @param progress gets the size of each volume that has been checked
      */
     public CutFinder(ArchivedDirectory archived, Retirements known, HistoryChoice choice, boolean readsVolumes,
-            LongConsumer progress) {
+            Set<Hash> audited, LongConsumer progress) {
         this.archived = archived;
         directory = archived.directory();
         proofs = new Proofs(directory, REMEMBERED_SIGNATURES);
         this.known = known;
         this.choice = choice;
         this.readsVolumes = readsVolumes;
+        this.audited = audited;
         this.progress = progress;
+    }
+
+    /** One that goes on from no earlier audit. */
+    public CutFinder(ArchivedDirectory archived, Retirements known, HistoryChoice choice, boolean readsVolumes,
+            LongConsumer progress) {
+        this(archived, known, choice, readsVolumes, Set.of(), progress);
     }
 
     /** Throws {@link ForkException} if the shard has two histories, and the choice does not say which. */
@@ -164,11 +173,11 @@ public final class CutFinder {
     /** After a stumble it goes on from the last base that held. */
     private void audit(ShardObjects objects, Hash newest, Set<Hash> checked) {
         Hash[] next = {newest};
-        while (!next[0].equals(Hash.ZERO)) {
+        while (!next[0].equals(Hash.ZERO) && !audited.contains(next[0])) {
             Hash from = next[0];
             Fetch.patiently(() -> {
                 try {
-                    ArchiveAudit.verify(objects, from, proofs::verifies, base -> {
+                    ArchiveAudit.verify(objects, from, audited, proofs::verifies, base -> {
                         checked.add(base.digest());
                         next[0] = base.previous();
                         progress.accept(base.volumeBytes());

@@ -154,14 +154,21 @@ public final class FolderStore implements ObjectStore {
     @Override
     public byte[] get(String name, long offset, int length) {
         byte[] bytes = new byte[length];
-        try (InputStream in = open(name, offset)) {
-            if (in.readNBytes(bytes, 0, length) < length) {
+        get(new Part(name, offset, length), bytes, 0);
+        return bytes;
+    }
+
+    @Override
+    public void get(Part part, byte[] into, int from) {
+        String name = part.name();
+        int length = part.length();
+        try (InputStream in = open(name, part.offset())) {
+            if (in.readNBytes(into, from, length) < length) {
                 throw StoreException.tooShort(name);
             }
         } catch (IOException e) {
             throw failure("read " + name + " from", e);
         }
-        return bytes;
     }
 
     @Override

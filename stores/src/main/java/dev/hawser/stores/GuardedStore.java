@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 /**
  * Makes every call to a store end in time, and fail only with {@link StoreException}. Nothing can make a thread return from
  * a hung mount or a stalled TLS connection, so a {@link StandIn} makes the call, and is left behind if it is late or its caller is
- * interrupted. From then on it touches none of its caller's buffers.
+ * interrupted. From then on it touches none of its caller's buffers, but for the array that {@code getAll} fills.
  *
  * <p>A stand-in is never interrupted: whoever interrupts a thread in a file's channel waits until that thread's call returns.
  * A store asks {@link StandIn#requireAwaited} instead.
@@ -99,6 +99,21 @@ final class GuardedStore implements ObjectStore {
     public List<byte[]> getAll(List<Part> parts) {
         return callAll(parts.stream().map(part -> new Request<>("read " + part.name() + " from", part.length(),
                 () -> store.get(part.name(), part.offset(), part.length()))).toList());
+    }
+
+    @Override
+    public void getAll(List<Part> parts, byte[] into) {
+        List<Request<Boolean>> requests = new ArrayList<>();
+        int next = 0;
+        for (Part part : parts) {
+            int from = next;
+            requests.add(new Request<>("read " + part.name() + " from", part.length(), () -> {
+                store.get(part, into, from);
+                return true;
+            }));
+            next += part.length();
+        }
+        callAll(requests);
     }
 
     @Override

@@ -77,14 +77,21 @@ public final class S3Store implements ObjectStore {
     @Override
     public byte[] get(String name, long offset, int length) {
         byte[] bytes = new byte[length];
-        try (InputStream in = range(name, offset, "" + (offset + Math.max(1, length) - 1))) {
-            if (in.readNBytes(bytes, 0, length) < length) {
+        get(new Part(name, offset, length), bytes, 0);
+        return bytes;
+    }
+
+    @Override
+    public void get(Part part, byte[] into, int from) {
+        String name = part.name();
+        int length = part.length();
+        try (InputStream in = range(name, part.offset(), "" + (part.offset() + Math.max(1, length) - 1))) {
+            if (in.readNBytes(into, from, length) < length) {
                 throw StoreException.tooShort(name);
             }
         } catch (IOException e) {
             throw failure("read " + name + " from", name, e);
         }
-        return bytes;
     }
 
     @Override

@@ -1,16 +1,25 @@
 package dev.hawser.archive.pages;
 
+import dev.hawser.archive.store.StoreException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** What was last used, up to a size. Safe from any thread. */
 public final class PageCache {
+    /** Behind a store that hangs, a reader must go on to a call of its own, which has its deadline. */
+    private static final long TURN_MILLIS = 1000;
+
     private record Held(Object value, int bytes) {}
 
     private final long capacity;
     private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Object, Lock> turns = new ConcurrentHashMap<>();
     private long bytes;
     private long reserved;
 
@@ -34,6 +43,27 @@ public final class PageCache {
         for (Iterator<Held> oldest = held.values().iterator(); bytes > capacity;) {
             bytes -= oldest.next().bytes;
             oldest.remove();
+        }
+    }
+
+    /**
+     * Runs what fetches many pages in order to put them here, after any other that began with the same key. A client asks for several
+     * pages of a feed at once, and each would fetch the same.
+     */
+    void inTurn(Object key, Runnable fetch) {
+        Lock turn = turns.computeIfAbsent(key, _ -> new ReentrantLock());
+        try {
+            if (turn.tryLock(TURN_MILLIS, TimeUnit.MILLISECONDS)) {
+                try {
+                    fetch.run();
+                } finally {
+                    turns.remove(key, turn);
+                    turn.unlock();
+                }
+            }
+        } catch (InterruptedException stopping) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "a read of the archive was interrupted",
+                    stopping);
         }
     }
 

@@ -82,6 +82,10 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
 
     /** Puts pages in the cache, where each is checked when it is first used. It does nothing if they would not fit. */
     public void prefetch(List<PageRef> pages) {
+        cache.inTurn(pages.getFirst(), () -> prefetchMissed(pages));
+    }
+
+    private void prefetchMissed(List<PageRef> pages) {
         List<PageRef> missed = pages.stream().filter(page -> !isCached(page)).toList();
         long bytes = missed.stream().mapToLong(PageRef::length).sum();
         if (cache.reserve(bytes)) {

@@ -6,6 +6,7 @@ import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,17 @@ public final class ArchiveAudit {
      */
     public static void verify(ShardObjects objects, Hash newest, BiPredicate<Seal, Hash> verifies,
             Consumer<Base> checked) {
-        for (Base base = objects.base(newest); base != null;) {
+        verify(objects, newest, Set.of(), verifies, checked);
+    }
+
+    /** The same, but only as far back as any of the bases that an earlier audit began with. */
+    public static void verify(ShardObjects objects, Hash newest, Set<Hash> audited, BiPredicate<Seal, Hash> verifies,
+            Consumer<Base> checked) {
+        VolumeBuffer buffer = new VolumeBuffer();
+        for (Base base = objects.base(newest); base != null && !audited.contains(base.digest());) {
             Base previous = before(objects, base);
             requireSame(objects, base,
-                    BaseBuilder.checking(objects, previous, base, verifies, new VolumeBuffer()).build());
+                    BaseBuilder.checking(objects, previous, base, verifies, buffer).build());
             checked.accept(base);
             base = previous;
         }

@@ -10,6 +10,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
@@ -95,6 +96,16 @@ public final class ArchivedLog {
     public SealedBatch run(long index) {
         Stretch holding = stretch(index);
         return holding instanceof Run run ? run.batch() : (SealedBatch) holding;
+    }
+
+    /** The header of an entry that is not this tenant's, if that can be had without its events. */
+    public @Nullable Header neighboursHeader(long index, Id128 own) {
+        return index > base.logOrderThrough() ? byTenant().neighboursHeader(index, own) : null;
+    }
+
+    /** An entry, among those around it that cost nothing more. */
+    public List<Entry> around(long index) {
+        return index > base.logOrderThrough() ? List.of(entry(index)) : run(index).entries();
     }
 
     public Entry entry(long index) {

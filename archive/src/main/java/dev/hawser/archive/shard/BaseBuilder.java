@@ -59,7 +59,7 @@ public final class BaseBuilder {
         pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads);
         rows = new VolumeRows(objects, previous, verifies);
         scan = volume.isByTenant()
-                ? new TenantScan(objects, volume, rows)::step
+                ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;
     }
 

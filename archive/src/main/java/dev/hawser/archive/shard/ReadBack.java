@@ -5,6 +5,7 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.TenantLayout;
@@ -21,19 +22,20 @@ import java.util.stream.Stream;
  */
 public final class ReadBack {
     private static final int CACHE_BYTES = 2 << 20;
-    private static final int FETCH_BYTES = 4 << 20;
 
     private final ShardObjects objects;
     private final long after;
+    private final VolumeBuffer buffer;
     /** With a cache of its own, since a page that was read long ago proves nothing of the store. */
     private final PageReader pages;
     /** Each returns whether it is done. */
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
 
     /** Of the volume of that base, and those before it that end past an index. */
-    public ReadBack(ShardObjects objects, Hash base, long after) {
+    public ReadBack(ShardObjects objects, Hash base, long after, VolumeBuffer buffer) {
         this.objects = objects;
         this.after = after;
+        this.buffer = buffer;
         pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
         then(() -> plan(objects.base(base)));
     }
@@ -66,7 +68,7 @@ public final class ReadBack {
         if (layout == null) {
             planInLogOrder(base, before == null ? 1 : before.end().index() + 1);
         } else {
-            ArrayDeque<PageRef> left = new ArrayDeque<>(layout.objects());
+            List<PageRef> left = new ArrayList<>(layout.objects());
             steps.add(() -> readSome(left));
         }
         if (before != null && before.end().index() > after) {
@@ -74,12 +76,8 @@ public final class ReadBack {
         }
     }
 
-    private boolean readSome(ArrayDeque<PageRef> left) {
-        List<PageRef> some = new ArrayList<>();
-        for (int bytes = 0; bytes < FETCH_BYTES && !left.isEmpty(); bytes += some.getLast().length()) {
-            some.add(left.remove());
-        }
-        objects.pages(some);
+    private boolean readSome(List<PageRef> left) {
+        left.subList(0, buffer.fetchSome(objects, left).size()).clear();
         return left.isEmpty();
     }
 

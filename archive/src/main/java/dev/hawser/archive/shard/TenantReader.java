@@ -73,6 +73,13 @@ final class TenantReader implements VolumeReader {
         return new ArchivedLog.Slot(link.position(), link.owner().high());
     }
 
+    /** Null if the entry is this tenant's. */
+    @Nullable
+    Header neighboursHeader(long index, Id128 own) {
+        ChainPage.Link link = chainWith(index).link(index);
+        return link.owner().equals(own) ? null : link.header();
+    }
+
     /** Fetches the pages of as many of these as it may hold. */
     void expect(List<VersionRow> entries) {
         entries.forEach(entry -> expected.put(entry.index(), Objects.requireNonNull(entry.page())));

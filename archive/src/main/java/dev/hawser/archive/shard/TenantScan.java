@@ -8,6 +8,7 @@ import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.TenantVolume;
 import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
@@ -31,13 +32,13 @@ import java.util.Map;
  * names, among its own tenant's, and in no other tenant's object. The order of the pages and their compression are the leader's choice.
  */
 final class TenantScan {
-    private static final int FETCH_BYTES = 4 << 20;
 
     private record Span(Id128 tenant, long number) {}
 
     private final ShardObjects objects;
     private final StoredVolume stored;
     private final VolumeRows rows;
+    private final VolumeBuffer buffer;
     private final long first;
     private final BodyLayout layout = new BodyLayout();
     private final List<ChainPage.Link> links = new ArrayList<>();
@@ -45,17 +46,18 @@ final class TenantScan {
     private final BitSet awaited = new BitSet();
     private final Map<Span, TenantRow> spans = new HashMap<>();
     /** The present object's bytes, and those of the next few. */
-    private final ArrayDeque<byte[]> fetched = new ArrayDeque<>();
+    private final ArrayDeque<VolumeBuffer.Fetched> fetched = new ArrayDeque<>();
     private int object;
     private int offset;
     private int pages;
     private long volumeEnd;
     private long lastWithEvents;
 
-    TenantScan(ShardObjects objects, StoredVolume stored, VolumeRows rows) {
+    TenantScan(ShardObjects objects, StoredVolume stored, VolumeRows rows, VolumeBuffer buffer) {
         this.objects = objects;
         this.stored = stored;
         this.rows = rows;
+        this.buffer = buffer;
         first = rows.end.index() + 1;
     }
 
@@ -76,29 +78,34 @@ final class TenantScan {
 
     private void fetchSome() {
         WireReader.require(stored.bytes() <= 2 * Volume.MAX_BYTES, "no volume has its size");
-        int end = object;
-        for (int bytes = 0; end < stored.objects().size() && bytes < FETCH_BYTES; end++) {
-            PageRef next = stored.objects().get(end);
-            WireReader.require(next.object().equals(new ObjectId(stored.attempt(), end)) && next.offset() == 0,
+        for (int number = 0; number < stored.objects().size(); number++) {
+            PageRef each = stored.objects().get(number);
+            WireReader.require(each.object().equals(new ObjectId(stored.attempt(), number)) && each.offset() == 0,
                     "its objects are not numbered in turn");
-            bytes += next.length();
         }
-        fetched.addAll(objects.pages(stored.objects().subList(object, end)));
+        fetched.addAll(buffer.fetchSome(objects, stored.objects().subList(object, stored.objects().size())));
     }
 
-    private void readSome(byte[] bytes) {
-        ObjectId id = new ObjectId(stored.attempt(), object);
-        WireReader in = new WireReader(ByteBuffer.wrap(bytes).position(offset));
-        for (int work = 0; in.hasMore() && work < Volume.PIECE_BYTES; offset = in.position()) {
+    private void readSome(VolumeBuffer.Fetched bytes) {
+        int start = bytes.start();
+        WireReader in = new WireReader(ByteBuffer.wrap(bytes.array(), start + offset, bytes.length() - offset));
+        for (int work = 0; in.hasMore() && work < Volume.PIECE_BYTES; offset = in.position() - start) {
             work += object == 0
-                    ? add(ChainPage.read(objects.cluster(), in), PageRef.of(id, bytes, offset, in.position() - offset))
-                    : add(BodyPage.read(bytes, in), PageRef.of(id, bytes, offset, in.position() - offset));
+                    ? add(ChainPage.read(objects.cluster(), in), placeOfPage(bytes, in.position()))
+                    : add(BodyPage.read(bytes.array(), in), placeOfPage(bytes, in.position()));
         }
         if (!in.hasMore()) {
             fetched.remove();
             object++;
             offset = 0;
         }
+    }
+
+    /** Of the page that has just been read, and that ends there in the array. */
+    private PageRef placeOfPage(VolumeBuffer.Fetched bytes, int end) {
+        int from = bytes.start() + offset;
+        return new PageRef(new ObjectId(stored.attempt(), object), offset, end - from,
+                PageRef.digest(bytes.array(), from, end - from));
     }
 
     /** Returns a measure of the work, as the next does. */

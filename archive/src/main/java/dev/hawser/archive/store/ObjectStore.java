@@ -36,6 +36,20 @@ public interface ObjectStore extends AutoCloseable {
         return parts.stream().map(part -> get(part.name, part.offset, part.length)).toList();
     }
 
+    /** The same into one array, part after part. After a failure, a call that was left behind may still write to it. */
+    default void getAll(List<Part> parts, byte[] into) {
+        int next = 0;
+        for (Part part : parts) {
+            get(part, into, next);
+            next += part.length;
+        }
+    }
+
+    /** The same for one. */
+    default void get(Part part, byte[] into, int from) {
+        System.arraycopy(get(part.name, part.offset, part.length), 0, into, from, part.length);
+    }
+
     /** The object from an offset to its end. Closing the stream early does not fetch the rest. */
     InputStream open(String name, long offset);
 

@@ -216,7 +216,7 @@ public final class TenantVolume implements Volume {
 
     private PageRef endObject(ObjectId id) {
         int length = out.size() - objectStart;
-        unsent.add(new PageRef(id, 0, length, PageRef.of(id, out.array(), objectStart, length).hash()));
+        unsent.add(new PageRef(id, 0, length, PageRef.digest(out.array(), objectStart, length)));
         objectStart = out.size();
         return unsent.getLast();
     }

@@ -1,11 +1,20 @@
 package dev.hawser.archive.volume;
 
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Use one for volume after volume. Only a full collection frees arrays of this size, and on one core that stops the node for 100 ms or more. */
 public final class VolumeBuffer {
     private static final int SPARE_BYTES = 1 << 20;
+    private static final int FETCH_BYTES = 5 << 20;
+
+    public record Fetched(byte[] array, int start, int length) {}
 
     /** For the objects that are uploaded together. */
     final WireWriter uploads = new WireWriter();
@@ -17,5 +26,36 @@ public final class VolumeBuffer {
             bytes = Arrays.copyOf(bytes, Math.max(length, Math.min(2 * length, Volume.FULL_BYTES + SPARE_BYTES)));
         }
         return bytes;
+    }
+
+    /**
+     * Fetches the first few of these objects together, and checks them. They lie in {@link #room} until the next call.
+     */
+    public List<Fetched> fetchSome(ShardObjects from, List<PageRef> objects) {
+        List<ObjectStore.Part> parts = new ArrayList<>();
+        int size = 0;
+        for (PageRef object : objects) {
+            if (size > 0 && size + object.length() > FETCH_BYTES) {
+                break;
+            }
+            parts.add(new ObjectStore.Part(from.name(object.object()), 0, object.length()));
+            size += object.length();
+        }
+        byte[] lent = room(size);
+        // It stays with the store if the call fails.
+        bytes = new byte[0];
+        from.store().getAll(parts, lent);
+        bytes = lent;
+
+        List<Fetched> fetched = new ArrayList<>();
+        int start = 0;
+        for (PageRef object : objects.subList(0, parts.size())) {
+            if (!object.isAt(lent, start)) {
+                throw StoreException.wrong(from.name(object.object()), "it has another hash");
+            }
+            fetched.add(new Fetched(lent, start, object.length()));
+            start += object.length();
+        }
+        return fetched;
     }
 }

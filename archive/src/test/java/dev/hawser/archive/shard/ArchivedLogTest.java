@@ -10,6 +10,7 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.Volume;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
@@ -145,7 +146,7 @@ class ArchivedLogTest {
     }
 
     private void readBack(Hash newest) {
-        ReadBack all = new ReadBack(shard.objects, newest, 0);
+        ReadBack all = new ReadBack(shard.objects, newest, 0, new VolumeBuffer());
         for (boolean done = false; !done;) {
             done = all.step();
         }

@@ -22,6 +22,9 @@ import dev.hawser.restore.HistoryChoice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +56,9 @@ public final class ArchiveVerify extends HawserCommand {
     @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's trust.root, as for `hawser verify` (default: the profile).")
     private @Nullable String trust;
 
+    @Option(names = "--part", paramLabel = "I/N", description = "Check only part I of N of the shards, from 1/N on, so that N machines can share the work.")
+    private @Nullable String part;
+
     @Mixin
     private StoreOptions stores = new StoreOptions();
 
@@ -64,6 +70,7 @@ public final class ArchiveVerify extends HawserCommand {
         AdminCommand.requireUsage(named == null || url == null, "name the archive once");
         AdminCommand.requireUsage(trust != null || hasProfile(),
                 "say whose archive to check, with --trust ROOT or --profile FILE");
+        IntPredicate shards = shardsOfPart();
         TrustRoot root = TrustRoots.of(trust == null ? profilePath().toString() : trust);
         Hash cluster = TrustRoots.clusterOf(root);
         String given = named == null ? url : named;
@@ -75,7 +82,7 @@ public final class ArchiveVerify extends HawserCommand {
             HistoryChoice choice = survey.choice(source.live);
             ClusterComparison comparison = source.live == null ? null : new ClusterComparison(source.live, store);
             Survey.Found found = survey.cuts(survey.directory(store, cluster, choice, terminal()), root.retirements(),
-                    choice, terminal());
+                    choice, shards, terminal());
             report = CutReport.of(found, comparison == null ? List.of() : comparison.lacking(found));
         }
         if (json()) {
@@ -87,10 +94,22 @@ public final class ArchiveVerify extends HawserCommand {
             throw CliException.failed("the archive does not verify: " + CutReport.firstOf(report.problems()));
         }
         say("Verified: " + (survey.isQuick() ? "the newest state of " : "") + report.summary()
+                + (part == null ? "" : " of part " + part)
+                + (survey.isIncremental() ? ", relying on --since for the older volumes" : "")
                 + (source.live != null && source.gap == null
-                        ? ", and all that the cluster has archived."
+                        ? ", and all that the cluster has archived" + (part == null ? "." : " of that part.")
                         : ". It was not compared with a running cluster, and an archive can hide its newest objects;"
                                 + " --expect compares it with a receipt or an export."));
+    }
+
+    private IntPredicate shardsOfPart() {
+        Matcher numbers = Pattern.compile("([1-9][0-9]{0,5})/([1-9][0-9]{0,5})").matcher(part == null ? "1/1" : part);
+        String usage = "--part takes I/N with I from 1 to N, such as 2/8";
+        AdminCommand.requireUsage(numbers.matches(), usage);
+        int own = Integer.parseInt(numbers.group(1));
+        int parts = Integer.parseInt(numbers.group(2));
+        AdminCommand.requireUsage(own <= parts, usage);
+        return shard -> shard % parts == own - 1;
     }
 
     private Source clustersOwn() throws IOException, InterruptedException {

@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
 public record CutReport(String cluster, int era, long directoryVersion, long directoryTimeMs, int tenants, long events,
         long volumes, long bytes, List<Row> cuts, List<String> problems, List<String> forks,
         boolean directorySignersRetired) {
-    /** {@code timeMs} is that of the shard's last archived event. */
+    /**
+     * One shard's cut.
+     *
+     * @param timeMs of its last archived event
+     * @param verifiedBase the digest of its base, if every volume has been checked
+     */
     public record Row(int shard, long index, long term, String hash, long events, @Nullable Long timeMs,
-            boolean signersRetired) {
-        static Row of(Cut cut) {
+            boolean signersRetired, @Nullable String verifiedBase) {
+        static Row of(Cut cut, boolean volumesAreChecked) {
             long time = cut.totals().timeMillis();
             return new Row(cut.shard(), cut.end().index(), cut.end().term(), cut.end().hash().toString(),
-                    cut.totals().events(), time == 0 ? null : time, cut.signersRetired());
+                    cut.totals().events(), time == 0 ? null : time, cut.signersRetired(),
+                    volumesAreChecked && cut.certified() != null ? cut.certified().base().digest().toString() : null);
         }
     }
 
@@ -37,7 +43,8 @@ public record CutReport(String cluster, int era, long directoryVersion, long dir
                 directory.version(), directory.audit().isEmpty() ? 0 : directory.audit().getLast().timeMillis(),
                 directory.tenantCount(), cuts.stream().mapToLong(cut -> cut.totals().events()).sum(),
                 cuts.stream().mapToLong(cut -> cut.totals().volumes()).sum(),
-                cuts.stream().mapToLong(cut -> cut.totals().bytes()).sum(), cuts.stream().map(Row::of).toList(),
+                cuts.stream().mapToLong(cut -> cut.totals().bytes()).sum(),
+                cuts.stream().map(cut -> Row.of(cut, found.volumesAreChecked())).toList(),
                 problems,
                 Stream.concat(Stream.ofNullable(found.archived().fork()),
                         cuts.stream().flatMap(cut -> cut.forks().stream())).toList(),

@@ -23,9 +23,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,8 @@ public final class Survey {
      * @param lacking what {@code --expect} proves, and it does not have
      * @param doubted the shards, perhaps with the directory, whose ends rest on retired keys
      */
-    public record Found(ArchivedDirectory archived, List<Cut> cuts, List<String> damage, List<String> lacking,
+    public record Found(ArchivedDirectory archived, List<Cut> cuts, boolean volumesAreChecked, List<String> damage,
+            List<String> lacking,
             List<Integer> doubted) {}
 
     /** What one check of a volume holds at most: the volume, its rows and the tables that it merges. */
@@ -53,6 +56,9 @@ public final class Survey {
     @Option(names = "--quick", order = 921, description = "Check only each shard's newest state, and not every volume.")
     private boolean quick;
 
+    @Option(names = "--since", paramLabel = "FILE", order = 921, description = "The output of an earlier `archive verify --json`. Do not read again the volumes that it checked. May be repeated.")
+    private List<Path> since = new ArrayList<>();
+
     @Option(names = "--era", paramLabel = "N", order = 922, description = "Which era to read, if an older one went on. Each restore begins the next, from 0.")
     private @Nullable Integer era;
 
@@ -61,6 +67,10 @@ public final class Survey {
 
     public boolean isQuick() {
         return quick;
+    }
+
+    public boolean isIncremental() {
+        return !since.isEmpty();
     }
 
     /** Whether the operator may have asked for another history than that of a cluster in this era. */
@@ -85,6 +95,14 @@ public final class Survey {
     /** {@code known} are the retirements that the operator's own files show. */
     public Found cuts(ArchivedDirectory archived, Retirements known, HistoryChoice choice, Terminal terminal)
             throws IOException, InterruptedException {
+        return cuts(archived, known, choice, _ -> true, terminal);
+    }
+
+    /** The same for only some shards. */
+    public Found cuts(ArchivedDirectory archived, Retirements known, HistoryChoice choice, IntPredicate wanted,
+            Terminal terminal)
+            throws IOException, InterruptedException {
+        Set<Hash> audited = EarlierChecks.bases(since, archived.directory().cluster());
         Map<Path, ProofFiles.Proved> proved = new LinkedHashMap<>();
         for (Path file : expected) {
             proved.put(file, ProofFiles.read(file, archived.directory().cluster()));
@@ -94,18 +112,20 @@ public final class Survey {
                     + " of the directory, and the archive ends at " + archived.directory().version());
         }
         Cut[] cuts = new Cut[archived.directory().shardCount()];
+        List<Integer> shards = IntStream.range(0, cuts.length).filter(wanted).boxed().toList();
         AtomicLong bytes = new AtomicLong();
         AtomicLong done = new AtomicLong();
         Runnable progress = () -> terminal
                 .progress(
-                        "checked " + done + " of " + Names.count(cuts.length, "shard") + ", " + Sizes.of(bytes.get()));
-        CutFinder finder = new CutFinder(archived, known, choice, !quick, more -> {
+                        "checked " + done + " of " + Names.count(shards.size(), "shard") + ", "
+                                + Sizes.of(bytes.get()));
+        CutFinder finder = new CutFinder(archived, known, choice, !quick, audited, more -> {
             bytes.addAndGet(more);
             progress.run();
         });
         SortedMap<Integer, ForkException> forks = new ConcurrentSkipListMap<>();
         Parallel.forEach(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE),
-                IntStream.range(0, cuts.length).boxed().toList(), shard -> {
+                shards, shard -> {
                     try {
                         cuts[shard] = finder.find(shard);
                     } catch (ForkException fork) {
@@ -122,17 +142,18 @@ public final class Survey {
         List<String> lacking = new ArrayList<>();
         proved.forEach((file, proof) -> lacking(proof, archived.directory(), finder, cuts)
                 .forEach(what -> lacking.add(file + " proves " + what)));
-        return new Found(archived, List.of(cuts), Stream.concat(Stream.ofNullable(archived.damage()), Stream.of(cuts)
+        List<Cut> found = shards.stream().map(shard -> cuts[shard]).toList();
+        return new Found(archived, found, !quick, Stream.concat(Stream.ofNullable(archived.damage()), found.stream()
                 .filter(cut -> cut.damage() != null).map(cut -> "shard " + cut.shard() + ": " + cut.damage())).toList(),
                 lacking, Stream.concat(Stream.of(Shards.DIRECTORY).filter(_ -> archived.signersRetired(known)),
-                        Stream.of(cuts).filter(Cut::signersRetired).map(Cut::shard)).toList());
+                        found.stream().filter(Cut::signersRetired).map(Cut::shard)).toList());
     }
 
     private static List<String> lacking(ProofFiles.Proved proof, Directory directory, CutFinder finder, Cut[] cuts) {
         List<String> lacking = new ArrayList<>();
         proof.lastAppends().forEach((shard, last) -> {
-            long end = cuts[shard].end().index();
-            if (!finder.holds(cuts[shard], last)) {
+            if (cuts[shard] != null && !finder.holds(cuts[shard], last)) {
+                long end = cuts[shard].end().index();
                 lacking.add("entry " + last.index() + " of shard " + shard + ", and the archive "
                         + (end < last.index() ? "ends at entry " + end : "has another entry there"));
             }

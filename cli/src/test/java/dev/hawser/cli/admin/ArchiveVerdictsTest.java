@@ -12,12 +12,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -29,6 +31,38 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveVerdictsTest {
     @TempDir
     Path dir;
+
+    @Test
+    void checksAreDividedByShardAndGoOnFromEarlierOnes() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path report = dir.resolve("report.json");
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            append(cluster, 'a');
+            flush(cluster);
+            Predicate<Path> holdsBodies = file -> file.toString().matches(".*/shards/0/\\w+-1");
+            Path older = files(vault).stream().filter(holdsBodies).findFirst().orElseThrow();
+            // As PowerShell redirects it.
+            Files.writeString(report, "\ufeff" + cluster.ok("archive verify --part 1/2 --json").out(),
+                    StandardCharsets.UTF_16LE);
+            append(cluster, 'b');
+            flush(cluster);
+            Path newer = files(vault).stream().filter(holdsBodies.and(file -> !file.equals(older))).findFirst()
+                    .orElseThrow();
+
+            Files.writeString(older, "spoilt");
+            cluster.refused("archive verify --part 1/2", older.getFileName().toString());
+            assertTrue(cluster.ok("archive verify --part 2/2").out().contains("0 events"));
+            assertTrue(cluster.ok("archive verify --since " + report).out().contains("2 events"));
+            Files.writeString(newer, "spoilt");
+            cluster.refused("archive verify --since " + report, newer.getFileName().toString());
+
+            Files.writeString(report, cluster.ok("archive verify --quick --json").out());
+            assertTrue(cluster.run("archive verify --since " + report).err().contains("a run with --quick"));
+            assertTrue(cluster.run("archive verify --since " + older).err().contains("is not the output of"));
+            assertTrue(cluster.run("archive verify --part 3/2").err().contains("from 1 to N"));
+        }
+    }
 
     @Test
     void aPlaceThatLacksWhatTheClusterHasTrimmedDoesNotVerify() throws Exception {

@@ -85,6 +85,9 @@ final class BaseInstaller {
                 ? own.certificate()
                 : read;
         HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), () -> {
+            if (own != null && own.certificate().through() >= read.through()) {
+                return own.base();
+            }
             Base base = set.histories.objects(shard.id).base(certificate.statement().base());
             publisher.publish(certificate);
             return base;

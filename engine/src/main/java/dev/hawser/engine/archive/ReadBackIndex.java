@@ -1,6 +1,7 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.archive.shard.ReadBack;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
@@ -16,6 +17,9 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,6 +55,8 @@ final class ReadBackIndex {
     private final Lane lane;
     private final Consumer<HostedShard> onReached;
     private final Map<HostedShard, Progress> byShard = new LinkedHashMap<>();
+    /** Of readings that have ended well. There are no more than the lane runs at once. */
+    private final Queue<VolumeBuffer> buffers = new ConcurrentLinkedQueue<>();
 
     /** @param onReached hears of a shard whose index has come as far as was wanted */
     ReadBackIndex(ShardSet set, LostObjects lostObjects, Lane lane, Consumer<HostedShard> onReached) {
@@ -210,6 +216,7 @@ final class ReadBackIndex {
         private final long searched;
         private @Nullable Certified target;
         private @Nullable ReadBack volumes;
+        private VolumeBuffer buffer = new VolumeBuffer();
 
         Reading(Certified newest, long after, long searched) {
             this.newest = newest;
@@ -222,9 +229,14 @@ final class ReadBackIndex {
             if (volumes == null) {
                 target = newest.firstSoundThrough(loop.store, after + 1, searched);
                 ArchiveStatement statement = target.certificate().statement();
-                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after);
+                buffer = Objects.requireNonNullElse(buffers.poll(), buffer);
+                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after, buffer);
             }
-            return volumes.step() ? target : null;
+            if (!volumes.step()) {
+                return null;
+            }
+            buffers.add(buffer);
+            return target;
         }
     }
 

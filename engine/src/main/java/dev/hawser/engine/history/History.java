@@ -12,6 +12,7 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
@@ -107,19 +108,30 @@ public final class History implements StoreReads {
     }
 
     /**
-     * The same for a reader of every entry. It reads many at once, and only this shard's: through the cache, a shard's entries
+     * An entry among those around it, for a reader in log order. It reads many at once, and only this shard's: through the cache, a shard's entries
      * bring in all of their neighbours.
      */
-    public @Nullable SealedBatch scan(int shard, long index) {
+    public @Nullable List<Entry> scan(int shard, long index) {
         Run run = store.copy(shard, index);
         if (run != null) {
             SealedBatch batch = run.batch();
             if (batch.isChain() && batch.end().equals(run.end())) {
-                return batch;
+                return batch.entries();
             }
         }
         // A record that was spoilt before it was stored is found, and repaired, when it is read by itself.
-        return run(shard, index);
+        SealedBatch stored = store.run(shard, index);
+        if (stored != null) {
+            return stored.entries();
+        }
+        ArchivedLog archived = holding(shard, index);
+        return archived == null ? null : archived.around(index);
+    }
+
+    /** The header of a trimmed entry that is not this tenant's, if the archive has it apart from its events. */
+    public @Nullable Header neighboursHeader(int shard, long index, Id128 own) {
+        ArchivedLog archived = holding(shard, index);
+        return archived == null ? null : archived.neighboursHeader(index, own);
     }
 
     /** Entries from a trimmed index on, as a member can be sent them. Null if that index is not trimmed. */

@@ -26,7 +26,6 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -204,7 +203,8 @@ public final class ProofOperations {
         Operations.reserveProof();
         return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
             long began = System.nanoTime();
-            return ExportPage.encode(index -> readable(held(history.scan(shard, index), shard), tenant, takesFormat4),
+            return ExportPage.encode(index -> history.neighboursHeader(shard, index, tenant.id()),
+                    index -> readable(held(history.scan(shard, index), shard), tenant, takesFormat4),
                     tenant.id(), first, last,
                     () -> System.nanoTime() - began < PAGE_NANOS);
         })));
@@ -221,21 +221,21 @@ public final class ProofOperations {
         }
     }
 
-    private static SealedBatch held(@Nullable SealedBatch batch, int shard) {
-        if (batch == null) {
+    private static List<Entry> held(@Nullable List<Entry> entries, int shard) {
+        if (entries == null) {
             throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
         }
-        return batch;
+        return entries;
     }
 
     /** An earlier release would say that such an entry is damaged. */
-    private static SealedBatch readable(SealedBatch batch, Tenant tenant, boolean takesFormat4) {
-        if (!takesFormat4 && batch.entries().stream().map(Entry::body)
+    private static List<Entry> readable(List<Entry> entries, Tenant tenant, boolean takesFormat4) {
+        if (!takesFormat4 && entries.stream().map(Entry::body)
                 .anyMatch(body -> body.hasFormat4Events() && body.owner().equals(tenant.id()))) {
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the tenant has events in format 4, which this release of the command cannot export; upgrade the command");
         }
-        return batch;
+        return entries;
     }
 
     private Checkpoint checkpoint(int shard, long index) throws InterruptedException {

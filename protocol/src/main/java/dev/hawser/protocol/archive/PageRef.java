@@ -13,7 +13,7 @@ public record PageRef(ObjectId object, int offset, int length, Hash hash) {
         return new PageRef(object, offset, length, digest(bytes, offset, length));
     }
 
-    private static Hash digest(byte[] bytes, int from, int length) {
+    public static Hash digest(byte[] bytes, int from, int length) {
         return Sha256.of(Domain.PAGE.begin(), bytes, from, length);
     }
 
@@ -22,7 +22,11 @@ public record PageRef(ObjectId object, int offset, int length, Hash hash) {
     }
 
     public boolean matches(byte[] bytes) {
-        return bytes.length == length && digest(bytes, 0, length).equals(hash);
+        return bytes.length == length && isAt(bytes, 0);
+    }
+
+    public boolean isAt(byte[] bytes, int from) {
+        return digest(bytes, from, length).equals(hash);
     }
 
     public WireWriter write(WireWriter out) {

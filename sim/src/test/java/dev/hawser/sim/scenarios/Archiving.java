@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.directory.Build;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
@@ -37,7 +38,11 @@ final class Archiving {
 
     /** Every node keeps all that it has room for. */
     static void playKeeping(BiConsumer<Stage, Archivist> script) {
-        Stage.play(THREE_OF_SIX, s -> {
+        playKeeping(Build.CURRENT.newestLevel(), script);
+    }
+
+    static void playKeeping(int level, BiConsumer<Stage, Archivist> script) {
+        Stage.playAtLevel(level, THREE_OF_SIX, s -> {
             Archivist archivist = new Archivist(s.world, s.operator);
             archivist.setArchive();
             s.recover();

@@ -262,7 +262,7 @@ class CopiedRunsTest {
             if (reader.equals("export")) {
                 assertThrows(DamagedException.class, () -> {
                     for (long next = 1; next <= victim.index;) {
-                        next = s.a.boot().engine().histories().local.scan(0, next).end().index() + 1;
+                        next = s.a.boot().engine().histories().local.scan(0, next).getLast().index() + 1;
                     }
                 });
             } else {

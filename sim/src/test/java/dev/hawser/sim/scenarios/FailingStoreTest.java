@@ -21,6 +21,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Request;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.Base;
@@ -276,6 +277,27 @@ class FailingStoreTest {
 
             archivist.flushAll();
             lost.forEach((name, bytes) -> assertArrayEquals(bytes, objects(s).get(name), name));
+        });
+    }
+
+    /** A lost base no longer says in which of the two layouts its volume was. */
+    @ParameterizedTest
+    @ValueSource(strings = {VOLUME, "shards/0/\\w{16}-[1-9]", "shards/0/base-.*", "shards/.*"})
+    void volumesFromBothSidesOfTheRiseToLevel4AreWrittenAgain(String object) {
+        Archiving.playKeeping(Build.THIRD_LEVEL, (s, archivist) -> {
+            archive(s, archivist, 20);
+            archive(s, archivist, 3);
+            s.operator.raiseLevel();
+            s.recover();
+            archive(s, archivist, 20);
+            archive(s, archivist, 3);
+            Map<String, byte[]> lost = new TreeMap<>(objects(s));
+            lost.keySet().removeIf(name -> !name.matches(object));
+            objects(s).keySet().removeAll(lost.keySet());
+            keepNothing(s);
+            trimAll(s, 1);
+            lost.forEach((name, bytes) -> assertArrayEquals(bytes, objects(s).get(name), name));
+            assertEquals(48, s.read(s.a, null).events().size());
         });
     }
 

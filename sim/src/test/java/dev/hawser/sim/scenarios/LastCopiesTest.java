@@ -265,10 +265,7 @@ class LastCopiesTest {
 
     /** A leads, and was once given the newest base as a leader of the release before would give it. So only B and C keep the volume. */
     private static void playWithAnEarlierSkip(int level, BiConsumer<Stage, String> script) {
-        Stage.playAtLevel(Build.THIRD_LEVEL, Archiving.THREE_OF_SIX, s -> {
-            Archivist archivist = new Archivist(s.world, s.operator);
-            archivist.setArchive();
-            s.recover();
+        Archiving.playKeeping(Build.THIRD_LEVEL, (s, archivist) -> {
             keepLittle(s, archivist, members(s));
             s.world.localRetentionBytes = 0;
             restart(s, members(s));

@@ -1,0 +1,91 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.followers;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.trimmed;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StreamAppend;
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.sim.world.Machine;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Streams whose heads the nodes have given up, since they do not fit in {@code local-retention}. */
+class ColdStreamsTest {
+    private static final int STREAMS = 6000;
+
+    private static Request.Append append(Stage s, String stream, long expectedVersion, String id) {
+        return new Request.Append(s.key, Stage.TENANT, stream, expectedVersion, List.of(Event.json(id, "", "1")));
+    }
+
+    private static void playCold(BiConsumer<Stage, Reply.Atomic> script) {
+        Archiving.playArchived((s, archivist) -> {
+            List<Reply> replies = IntStream.range(0, STREAMS)
+                    .mapToObj(at -> new StreamAppend("invoice-" + at, 0, List.of(Event.json("e1", "", "1"))))
+                    .gather(Gatherers.windowFixed(Limits.APPEND_STREAMS))
+                    .map(appends -> s.ask(s.leader(members(s)), new Request.Atomic(s.key, Stage.TENANT, appends)))
+                    .toList();
+            archivist.flushAll();
+            Archiving.keepNothing(s);
+            Archiving.trimAll(s, 1);
+            s.run(3 * SECOND);
+            script.accept(s, (Reply.Atomic) replies.getFirst());
+        });
+    }
+
+    @Test
+    void theyTakeAFewBytesAndEveryAnswerIsAsBefore() {
+        playCold((s, first) -> {
+            for (Machine member : members(s)) {
+                long bytes = member.disk.names().stream().filter(name -> name.startsWith("heads-"))
+                        .mapToLong(name -> member.disk.contents(name).length).sum();
+                assertTrue(bytes > 0 && bytes <= 20 * STREAMS, bytes + " bytes");
+            }
+            assertEquals(new Reply.Appended(1, first.token(), 0), commit(s, append(s, "invoice-7", 0, "e1")));
+            Stage.assertRefused(s.ask(s.leader(members(s)), append(s, "invoice-8", 0, "e2")),
+                    ErrorCode.VERSION_CONFLICT);
+            assertEquals(2, commit(s, append(s, "invoice-9", 1, "e2")).version());
+
+            Machine follower = followers(s).getFirst();
+            Reply feed = s.ask(follower, new Request.Feed(s.key, Stage.TENANT, "invoice-10", 0, 0, 100, 0));
+            assertEquals(1, ((Reply.FeedPage) feed).events().size());
+            Reply listed = s.ask(follower, new Request.Streams(s.key, Stage.TENANT, 0, "invoice-99", "", 100));
+            assertEquals(11, ((Reply.Streams) listed).streams().size());
+            members(s).forEach(member -> assertEquals(List.of(), member.boot().alarmsEverRaised()));
+        });
+    }
+
+    @Test
+    void inAnOutageTheyAreUnavailableAndNothingElseIs() {
+        playCold((s, _) -> {
+            commit(s, append(s, "invoice-7", 0, "e1"));
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            Machine leader = s.leader(members(s));
+            Stage.assertRefused(s.ask(leader, append(s, "invoice-7", 0, "e2")), ErrorCode.VERSION_CONFLICT);
+            Set<ErrorCode> refusals = IntStream.range(20, 30)
+                    .mapToObj(at -> ((Reply.Failure) s.ask(leader, append(s, "invoice-" + at, 0, "e2"))).code())
+                    .collect(Collectors.toSet());
+            assertTrue(refusals.contains(ErrorCode.UNAVAILABLE), refusals::toString);
+            assertEquals(1, commit(s, append(s, "new", 0, "e1")).version());
+
+            Machine emptied = followers(s).getFirst();
+            emptied.wipe();
+            emptied.start();
+            s.within(30 * SECOND, "it has its shard again", () -> trimmed(emptied) > 0 && s.replica(emptied).answers());
+        });
+    }
+}
