@@ -193,26 +193,24 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
             dropAll();
             return;
         }
-        WireWriter out = SCRATCH.get();
-        ByteBuf batch = null;
+        WireWriter out = SCRATCH.get().reset();
+        int whole = 0;
         try {
-            while (!outbox.isEmpty() && (batch == null || batch.readableBytes() < FLUSH_BYTES)) {
-                out.reset();
+            while (!outbox.isEmpty() && whole < FLUSH_BYTES) {
+                int start = out.beginSized();
                 int items = 0;
                 do {
                     encode(outbox.remove(), out);
-                } while (sharesFrames() && out.size() < BATCH_BYTES && ++items < BATCH_ITEMS && !outbox.isEmpty());
-                if (batch == null) {
-                    batch = channel.alloc().directBuffer(LENGTH_BYTES + out.size());
-                }
-                addFrame(batch, out);
+                } while (sharesFrames() && out.size() - start < BATCH_BYTES && ++items < BATCH_ITEMS
+                        && !outbox.isEmpty());
+                whole = out.endSized(start).size();
             }
         } catch (RuntimeException e) {
             // Items are lost, which the other end can only learn from a close.
             fail(e);
         }
-        if (batch != null) {
-            written(write(batch));
+        if (whole > 0) {
+            written(write(channel.alloc().directBuffer(whole).writeBytes(out.array(), 0, whole)));
         }
         trimScratch(out);
         if (!outbox.isEmpty()) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * from a block has, in place of a seal, its leaf and the address of the block's.
  */
 public final class BatchCodec {
+    /** Where the entry starts in a record that has one. */
+    public static final int LONE_ENTRY_AT = LogRecord.HEADER_BYTES + 1;
+
     private static final int REFERENCE_BYTES = Long.BYTES;
     private static final int LEAF_BITS = Integer.numberOfTrailingZeros(Block.MAX_ENTRIES);
 
@@ -63,14 +66,12 @@ public final class BatchCodec {
         return offsets;
     }
 
-    /** Begins a record of one entry in {@code out}, and returns where the entry starts. A seal or reference must follow. */
-    public static int begin(Block block, int entry, WireWriter out) {
-        int offset = LogRecord.begin(out).number(1).size();
-        out.raw(block.bytes(), block.start(entry), block.end(entry) - block.start(entry));
-        return offset;
+    /** Begins a record of one entry in {@code out}. A seal or reference must follow. */
+    public static void begin(Block block, int entry, WireWriter out) {
+        LogRecord.begin(out).number(1).raw(block.bytes(), block.start(entry), block.end(entry) - block.start(entry));
     }
 
-    /** The same for a whole run. */
+    /** The same for a whole run. Returns where its first entry starts. */
     public static int begin(Run run, WireWriter out) {
         int offset = LogRecord.begin(out).number(run.size()).size();
         out.raw(run.entries().bytes(), 0, run.entries().encodedBytes());

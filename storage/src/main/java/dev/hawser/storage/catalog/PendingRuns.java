@@ -3,12 +3,13 @@ package dev.hawser.storage.catalog;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Summaries;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All replicas' uncommitted runs, each in a numbered slot of some arrays. The slot that was freed last is used next, so the
- * slots of a busy node stay in the processor's cache. A run of one ordinary entry is <em>flat</em>: its summary lies in the
+ * All replicas' uncommitted runs, each in a numbered slot of some arrays. Slots are taken in turn, so a block's entries
+ * lie side by side, and the processor fetches them ahead when they commit. A run of one ordinary entry is <em>flat</em>: its summary lies in the
  * slot, and there is no object for it. Any other slot holds its last entry's location, and refers to a {@link BatchSummary}.
  *
  * <p>The recorder changes it. Another thread may read a slot under the lock of the replica that has it.
@@ -21,16 +22,15 @@ public final class PendingRuns {
     private static final int SUMMARY = 3;
     private static final int SLOT_WORDS = 32;
     private static final int PAGE_SLOTS = 64;
-    private static final int NONE = -1;
 
     private record Page(long[] words, @Nullable BatchSummary[] batches) {}
 
     private final long mostBytes;
     private volatile Page[] pages = {};
     private int slots;
+    private final BitSet taken = new BitSet();
     private int used;
-    /** A free slot's first word names the next. */
-    private int free = NONE;
+    private int next;
     /** Of the summaries of runs of several entries. */
     private long bytes;
 
@@ -69,12 +69,12 @@ public final class PendingRuns {
     }
 
     private int take(long firstIndex, int entries) {
-        int slot = free;
-        if (slot == NONE) {
-            slot = addSlot();
-        } else {
-            free = (int) words(slot)[start(slot)];
+        int slot = taken.nextClearBit(next);
+        if (slot == slots) {
+            slot = used < slots / 2 ? taken.nextClearBit(0) : addPage();
         }
+        taken.set(slot);
+        next = slot + 1;
         used++;
         long[] words = words(slot);
         words[start(slot) + FIRST_INDEX] = firstIndex;
@@ -82,14 +82,14 @@ public final class PendingRuns {
         return slot;
     }
 
-    private int addSlot() {
-        if (slots % PAGE_SLOTS == 0) {
-            int page = slots / PAGE_SLOTS;
-            Page[] all = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page + 1);
-            all[page] = new Page(new long[PAGE_SLOTS * SLOT_WORDS], new BatchSummary[PAGE_SLOTS]);
-            pages = all;
-        }
-        return slots++;
+    /** Returns its first slot. */
+    private int addPage() {
+        int page = slots / PAGE_SLOTS;
+        Page[] all = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page + 1);
+        all[page] = new Page(new long[PAGE_SLOTS * SLOT_WORDS], new BatchSummary[PAGE_SLOTS]);
+        pages = all;
+        slots += PAGE_SLOTS;
+        return page * PAGE_SLOTS;
     }
 
     /** Of a run that is not flat. */
@@ -105,8 +105,7 @@ public final class PendingRuns {
         if (!isFlat(slot)) {
             replace(slot, null);
         }
-        words(slot)[start(slot)] = free;
-        free = slot;
+        taken.clear(slot);
         used--;
     }
 
@@ -115,7 +114,7 @@ public final class PendingRuns {
         if (used == 0 && slots > PAGE_SLOTS) {
             pages = new Page[0];
             slots = 0;
-            free = NONE;
+            next = 0;
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
-public final class StoredReplica {
+public final class StoredReplica extends TailSlots {
     /** An address at which there is never a record. */
     public static final long NOWHERE = 0;
 
@@ -81,7 +81,6 @@ public final class StoredReplica {
     public final int shard;
     public final int incarnation;
     private final PendingRuns runs;
-    private final BatchQueue tail = new BatchQueue();
     /** Numbers and not a position, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
     private long committedTerm;
@@ -113,8 +112,8 @@ public final class StoredReplica {
         lostData = image.lostData;
         start = image.start;
         for (Pending pending : image.tail) {
-            tail.add(runs.hold(pending.batch));
-            runs.claimed(tail.last(), pending.firstSample, pending.endSample);
+            addSlot(runs.hold(pending.batch));
+            runs.claimed(lastSlot(), pending.firstSample, pending.endSample);
         }
     }
 
@@ -126,9 +125,9 @@ public final class StoredReplica {
     }
 
     public Image image() {
-        List<Pending> pending = tail.isEmpty()
+        List<Pending> pending = hasNoTail()
                 ? List.of()
-                : IntStream.range(0, tail.size()).map(tail::get).mapToObj(runs::pending).toList();
+                : IntStream.range(0, tailRuns()).map(this::slot).mapToObj(runs::pending).toList();
         return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, pending,
                 start);
     }
@@ -237,9 +236,9 @@ public final class StoredReplica {
         if (index - 1 == committedIndex) {
             return term >= committedTerm
                     && block.follows(entry, committedHashA, committedHashB, committedHashC, committedHashD);
-        } else if (!tail.isEmpty() && index - 1 == runs.lastIndex(tail.last())) {
-            long[] words = runs.words(tail.last());
-            int at = PendingRuns.at(tail.last());
+        } else if (!hasNoTail() && index - 1 == runs.lastIndex(lastSlot())) {
+            long[] words = runs.words(lastSlot());
+            int at = PendingRuns.at(lastSlot());
             return term >= Location.term(words, at)
                     && block.follows(entry, words[at], words[at + 1], words[at + 2], words[at + 3]);
         }
@@ -253,15 +252,15 @@ public final class StoredReplica {
 
     /** Adds a run in place of those from its first index on, which the census is told of. */
     synchronized void add(int slot, GarbageEstimator garbageEstimator) {
-        while (!tail.isEmpty() && runs.firstIndex(tail.last()) >= runs.firstIndex(slot)) {
+        while (!hasNoTail() && runs.firstIndex(lastSlot()) >= runs.firstIndex(slot)) {
             removeLastRun(garbageEstimator);
         }
-        tail.add(slot);
+        addSlot(slot);
     }
 
     private void removeLastRun(GarbageEstimator garbageEstimator) {
-        garbageEstimator.replaced(runs.pending(tail.last()));
-        runs.release(tail.removeLast());
+        garbageEstimator.replaced(runs.pending(lastSlot()));
+        runs.release(removeLastSlot());
     }
 
     /** Its last uncommitted run is damaged. It may have acked that, so it counts as empty. */
@@ -273,9 +272,9 @@ public final class StoredReplica {
     /** The first few spilled runs. */
     public synchronized List<BatchSummary> spilled(int most) {
         List<BatchSummary> found = new ArrayList<>();
-        for (int at = 0; at < tail.size() && found.size() < most; at++) {
-            if (runs.isSpilled(tail.get(at))) {
-                found.add(runs.batch(tail.get(at)));
+        for (int at = 0; at < tailRuns() && found.size() < most; at++) {
+            if (runs.isSpilled(slot(at))) {
+                found.add(runs.batch(slot(at)));
             }
         }
         return found;
@@ -283,9 +282,9 @@ public final class StoredReplica {
 
     /** This index, or the one before a spilled run that begins by then. For the recorder. */
     public long unspilledThrough(long index) {
-        for (int at = 0; at < tail.size() && runs.firstIndex(tail.get(at)) <= index; at++) {
-            if (runs.isSpilled(tail.get(at))) {
-                return runs.firstIndex(tail.get(at)) - 1;
+        for (int at = 0; at < tailRuns() && runs.firstIndex(slot(at)) <= index; at++) {
+            if (runs.isSpilled(slot(at))) {
+                return runs.firstIndex(slot(at)) - 1;
             }
         }
         return index;
@@ -306,9 +305,9 @@ public final class StoredReplica {
 
     /** Of the uncommitted run that holds an entry, or -1. */
     private int slotOf(long index) {
-        for (int low = 0, high = tail.size() - 1; low <= high;) {
+        for (int low = 0, high = tailRuns() - 1; low <= high;) {
             int middle = (low + high) >>> 1;
-            int slot = tail.get(middle);
+            int slot = slot(middle);
             if (index < runs.firstIndex(slot)) {
                 high = middle - 1;
             } else if (index > runs.lastIndex(slot)) {
@@ -327,15 +326,15 @@ public final class StoredReplica {
 
     /** Gives back the memory of a replica that is gone. */
     synchronized void forgetTail() {
-        while (!tail.isEmpty()) {
-            runs.release(tail.removeLast());
+        while (!hasNoTail()) {
+            runs.release(removeLastSlot());
         }
     }
 
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
     public void commit(long index, Commits indexer) {
-        while (!tail.isEmpty() && runs.lastIndex(tail.first()) <= index) {
-            int slot = tail.first();
+        while (!hasNoTail() && runs.lastIndex(firstSlot()) <= index) {
+            int slot = firstSlot();
             if (runs.isFlat(slot)) {
                 indexer.entry(this, runs.firstIndex(slot), runs.words(slot), PendingRuns.at(slot));
             } else {
@@ -358,7 +357,7 @@ public final class StoredReplica {
         if (runs.isControl(slot)) {
             controlAt = committedAt;
         }
-        tail.removeFirst();
+        removeFirstSlot();
         runs.release(slot);
     }
 
@@ -379,6 +378,6 @@ public final class StoredReplica {
     }
 
     public synchronized long lastIndex() {
-        return tail.isEmpty() ? committedIndex : runs.lastIndex(tail.last());
+        return hasNoTail() ? committedIndex : runs.lastIndex(lastSlot());
     }
 }

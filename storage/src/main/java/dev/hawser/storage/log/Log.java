@@ -66,6 +66,13 @@ public final class Log {
         return queue.appendRun(record, sealBytes, shard, incarnation, committed);
     }
 
+    /** Runs several appends under one lock. Each lock would wait until the record before had reached memory. */
+    public void together(Runnable appends) {
+        synchronized (queue) {
+            appends.run();
+        }
+    }
+
     /** Ends the open group, and returns an address from which a scan can start. */
     public long boundary() {
         return queue.closeGroup();

@@ -41,6 +41,9 @@ public final class RecordWriter {
     private final StoreSettings settings;
     private final Indexing indexing = new Indexing();
     private final Summaries summaries = new Summaries();
+    /** Of the records of a block's entries. */
+    private final long[] addresses = new long[Block.MAX_ENTRIES];
+    private final int[] lengths = new int[Block.MAX_ENTRIES];
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
     private long trimmedSinceFreeze;
@@ -91,40 +94,48 @@ public final class RecordWriter {
                 place.address() + place.bytes());
     }
 
+    /** In passes, so that the cache misses of each overlap. */
     public void append(Block block, BitSet entries, BlockSeal seal) {
         freezeIfDue();
-        // A pass of its own, so that the replicas' cache misses overlap.
         for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
             StoredReplica replica = catalog.findOrCreate(block.shard(entry));
             replica.loggedCommit = replica.committedIndex();
         }
+        log.together(() -> {
+            for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+                writeRecord(block, entry, seal);
+            }
+        });
         for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
-            append(block, entry, seal);
+            addToCatalog(block, entry);
         }
     }
 
-    private void append(Block block, int entry, BlockSeal seal) {
+    private void writeRecord(Block block, int entry, BlockSeal seal) {
         StoredReplica replica = catalog.findOrCreate(block.shard(entry));
-        Invariant.check(replica.canTake(block, entry), "an entry follows the commit or an uncommitted run");
         if (block.size() == 1) {
-            int offset = BatchCodec.begin(block, entry, scratch);
+            BatchCodec.begin(block, entry, scratch);
             int sealAt = scratch.size();
             BatchCodec.writeSeal(seal.onRoot(), scratch);
             Log.Place place = appendEntries(replica, scratch.size() - sealAt);
-            addToCatalog(replica, block, entry, place.address(), offset, place.bytes());
+            addresses[entry] = place.address();
+            lengths[entry] = place.bytes();
         } else {
             storeOnce(seal);
-            int offset = BatchCodec.begin(block, entry, scratch);
+            BatchCodec.begin(block, entry, scratch);
             BatchCodec.writeReference(sealAddress, entry, scratch);
-            long address = append(LogRecord.Kind.ENTRY, replica, replica.loggedCommit);
-            addToCatalog(replica, block, entry, address, offset, scratch.size());
+            addresses[entry] = append(LogRecord.Kind.ENTRY, replica, replica.loggedCommit);
+            lengths[entry] = scratch.size();
         }
     }
 
-    private void addToCatalog(StoredReplica replica, Block block, int entry, long address, int offset, int bytes) {
+    private void addToCatalog(Block block, int entry) {
+        StoredReplica replica = catalog.findOrCreate(block.shard(entry));
+        Invariant.check(replica.canTake(block, entry), "an entry follows the commit or an uncommitted run");
         summaries.reset(0);
-        int at = summaries.add(block, entry, address, offset, bytes - offset);
-        catalog.add(replica, block.index(entry), summaries.words(), at, address + bytes);
+        int at = summaries.add(block, entry, addresses[entry], BatchCodec.LONE_ENTRY_AT,
+                lengths[entry] - BatchCodec.LONE_ENTRY_AT);
+        catalog.add(replica, block.index(entry), summaries.words(), at, addresses[entry] + lengths[entry]);
     }
 
     @SuppressWarnings("ReferenceEquality")
