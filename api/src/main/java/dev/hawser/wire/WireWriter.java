@@ -132,7 +132,12 @@ public final class WireWriter {
     }
 
     public WireWriter endSized(int start) {
-        INTS.set(buffer, start - Integer.BYTES, size - start);
+        return endSized(start, 0);
+    }
+
+    /** The same, if so many more bytes will be put after these by someone else. */
+    public WireWriter endSized(int start, int toFollow) {
+        INTS.set(buffer, start - Integer.BYTES, size - start + toFollow);
         return this;
     }
 

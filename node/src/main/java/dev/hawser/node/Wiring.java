@@ -260,7 +260,7 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public void send(int node, List<EncodedMessage> frame) {
-        links.send(node, out -> EncodedMessage.writeFrame(directory.cluster(), frame, out));
+        links.send(node, (out, splice) -> EncodedMessage.writeFrame(directory.cluster(), frame, out, splice));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -47,6 +48,8 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     private ByteBuffer arrived = NO_FRAME;
     private volatile long heardNanos = System.nanoTime();
     private @Nullable Throwable failure;
+    /** Only while items are being encoded. */
+    private @Nullable Outflow outflow;
 
     protected Framed(Channel channel) {
         this.channel = channel;
@@ -56,6 +59,11 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected abstract void received(ByteBuffer frame);
 
     protected abstract void encode(T item, WireWriter out);
+
+    /** Within {@link #encode}: as if the start of this array were written next. It must not change. */
+    protected final void splice(byte[] bytes, int length) {
+        Objects.requireNonNull(outflow).splice(bytes, length);
+    }
 
     /** Whether several items may share a frame. */
     protected abstract boolean sharesFrames();
@@ -193,26 +201,27 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
             dropAll();
             return;
         }
-        WireWriter out = SCRATCH.get().reset();
-        int whole = 0;
+        Outflow frames = new Outflow(SCRATCH.get());
+        outflow = frames;
         try {
-            while (!outbox.isEmpty() && whole < FLUSH_BYTES) {
-                int start = out.beginSized();
+            while (!outbox.isEmpty() && frames.wholeBytes() < FLUSH_BYTES) {
+                frames.beginFrame();
                 int items = 0;
                 do {
-                    encode(outbox.remove(), out);
-                } while (sharesFrames() && out.size() - start < BATCH_BYTES && ++items < BATCH_ITEMS
+                    encode(outbox.remove(), frames.out);
+                } while (sharesFrames() && frames.frameBytes() < BATCH_BYTES && ++items < BATCH_ITEMS
                         && !outbox.isEmpty());
-                whole = out.endSized(start).size();
+                frames.endFrame();
             }
         } catch (RuntimeException e) {
             // Items are lost, which the other end can only learn from a close.
             fail(e);
         }
-        if (whole > 0) {
-            written(write(channel.alloc().directBuffer(whole).writeBytes(out.array(), 0, whole)));
+        outflow = null;
+        if (frames.wholeBytes() > 0) {
+            written(write(frames.toBuffer(channel.alloc())));
         }
-        trimScratch(out);
+        trimScratch(frames.out);
         if (!outbox.isEmpty()) {
             scheduleDrain();
         }

@@ -31,7 +31,7 @@ final class Heartbeats {
             boolean wanted = state.address != null;
             long serial = data.serial;
             long frames = data.framesSent();
-            state.heartbeat.send(out -> out.bool(wanted).number(serial).number(frames).raw(heartbeat));
+            state.heartbeat.send((out, _) -> out.bool(wanted).number(serial).number(frames).raw(heartbeat));
         }
     }
 

@@ -21,11 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated connection to a peer. {@link PeerLinks} decides, on the heartbeat thread, what it is used for. */
-final class Link extends Framed<Consumer<WireWriter>> {
+final class Link extends Framed<FrameContent> {
     /** Frames not yet encoded have no size to count, so they are bounded in number. */
     private static final int ROOM_FRAMES = 64;
     private static final int MAX_FRAMES = 4096;
@@ -108,7 +107,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     }
 
     /** Queues a frame, or drops it if the peer is so far behind that the hard limit is reached. */
-    void send(Consumer<WireWriter> frame) {
+    void send(FrameContent frame) {
         if (queued.get() >= MAX_FRAMES || unsentBytes() > 4 * roomBytes) {
             dropped.set(true);
             roomAwaited.set(true);
@@ -157,8 +156,8 @@ final class Link extends Framed<Consumer<WireWriter>> {
     }
 
     @Override
-    protected void encode(Consumer<WireWriter> frame, WireWriter out) {
-        frame.accept(out);
+    protected void encode(FrameContent frame, WireWriter out) {
+        frame.write(out, this::splice);
         queued.decrementAndGet();
         framesSent.incrementAndGet();
     }

@@ -60,7 +60,8 @@ final class PeerHandshake {
     }
 
     private void sendHello(Link link, PeerChannel peerChannel, long serial, String refusal) {
-        link.send(new Hello(peerChannel, settings.boot(), serial, refusal, host.newestLevel())::write);
+        Hello own = new Hello(peerChannel, settings.boot(), serial, refusal, host.newestLevel());
+        link.send((out, _) -> own.write(out));
     }
 
     void greeted(Link link, Hello hello) {

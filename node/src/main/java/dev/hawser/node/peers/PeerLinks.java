@@ -8,7 +8,6 @@ import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +92,7 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     /** Sends a frame on the data channel, or drops it if there is none. It is encoded on the connection's thread. */
-    public void send(int node, Consumer<WireWriter> frame) {
+    public void send(int node, FrameContent frame) {
         Link link = data(node);
         if (link != null) {
             link.send(frame);

@@ -37,7 +37,7 @@ class ForgingPeerTest {
                 Frame forged = forge(thief.keys.current().signer());
                 until("a frame is dropped", () -> {
                     if (thief.links.hasRoom(1)) {
-                        thief.links.send(1, forged::write);
+                        thief.links.send(1, (out, _) -> forged.write(out));
                     }
                     return counters.get(Counters.Kind.FRAMES_RATIONED) > 0;
                 });

@@ -62,7 +62,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     void send(LinkedNode to, String text) {
-        links.send(to.id, out -> out.string(text));
+        links.send(to.id, (out, _) -> out.string(text));
     }
 
     @Override

@@ -296,7 +296,7 @@ class PeerLinksTest {
         two.backlogged = true;
         byte[] padding = new byte[1 << 20];
         for (int i = 0; i < 200; i++) {
-            one.links.send(2, out -> out.string("bulk").raw(padding));
+            one.links.send(2, (out, _) -> out.string("bulk").raw(padding));
             awaitHeartbeats(i % 10 == 0 ? 1 : 0, two);
         }
         assertFalse(one.links.hasRoom(2));

@@ -149,10 +149,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case CheckpointMessage m -> m.checkpoint().write(start(9, m, out));
             case RepairRequest m -> start(10, m, out).number(m.index());
             case RepairResponse m -> m.batch().write(start(11, m, out));
-            case Entries m -> {
-                m.seal().write(out.u8(16).bytes(m.skipped().toByteArray()));
-                m.block().write(out);
-            }
+            case Entries m -> m.block().write(writeBeforeBlock(m, out));
             case BlockAck m -> m.root().write(out.u8(17)).bytes(m.excluded().toByteArray());
             case SliceEnd m -> out.u8(24).number(m.id()).u8(m.urgency().ordinal()).number(m.gainPercent());
             case Credit m -> out.u8(25).number(m.id()).number(m.sliceBytes());
@@ -184,6 +181,17 @@ public record Frame(Hash cluster, List<Message> messages) {
             case Vouched m -> m.vouch().write(out.u8(14));
             case Report m -> out.u8(15).u8(m.hopsLeft()).bool(m.byMap()).bytes(m.record());
         }
+    }
+
+    /** As {@link #write(Message, WireWriter)}, up to where the block's entries must follow. */
+    static void writeBeforeEntries(Entries message, WireWriter out) {
+        int start = out.beginSized();
+        message.block().writeCounts(writeBeforeBlock(message, out)).endSized(start, message.block().encodedBytes());
+    }
+
+    private static WireWriter writeBeforeBlock(Entries message, WireWriter out) {
+        message.seal().write(out.u8(16).bytes(message.skipped().toByteArray()));
+        return out;
     }
 
     private static WireWriter start(int type, Message.ForShard message, WireWriter out) {

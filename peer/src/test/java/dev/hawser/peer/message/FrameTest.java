@@ -1,13 +1,24 @@
 package dev.hawser.peer.message;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.hawser.api.Event;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -42,6 +53,25 @@ class FrameTest {
         assertEquals(List.of(PROBE),
                 Frame.read(new WireReader(out.toBytes()), byte[]::new, unknown::incrementAndGet).messages());
         assertEquals(1, unknown.get());
+    }
+
+    @Test
+    void messagesThatWereEncodedAheadMakeTheSameFrame() {
+        Block block = Block.of(CLUSTER, List.of(new Entry(CLUSTER, 0, 1, 1, Hash.ZERO, new EventBatch(1, 0,
+                new UnsequencedAppend(Id128.ZERO, "t", "s", Id128.ZERO, List.of(Event.json("e", "t", "1")))))));
+        byte[] signature = new byte[SigningKey.SIGNATURE_BYTES];
+        KeyCertificate signer = new KeyCertificate(1, 1, SigningKey.fromSeed(new byte[32]).publicKey(), signature);
+        Message entries = new Message.Entries(block, new Seal(signer, signature, 0, List.of()), new BitSet());
+        List<Message> messages = List.of(entries, PROBE, entries);
+        WireWriter plain = new WireWriter();
+        new Frame(CLUSTER, messages).write(plain);
+
+        WireWriter spliced = new WireWriter();
+        EncodedMessage.writeFrame(CLUSTER,
+                messages.stream().map(message -> EncodedMessage.of(message, new WireWriter())).toList(), spliced,
+                (bytes, length) -> spliced.raw(bytes, 0, length));
+
+        assertArrayEquals(plain.toBytes(), spliced.toBytes());
     }
 
     @Test

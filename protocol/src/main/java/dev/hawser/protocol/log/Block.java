@@ -100,7 +100,12 @@ public final class Block {
     }
 
     public void write(WireWriter out) {
-        out.number(size()).number(encodedBytes()).raw(bytes, 0, encodedBytes());
+        writeCounts(out).raw(bytes, 0, encodedBytes());
+    }
+
+    /** What {@link #write} puts before the entries. */
+    public WireWriter writeCounts(WireWriter out) {
+        return out.number(size()).number(encodedBytes());
     }
 
     public int size() {

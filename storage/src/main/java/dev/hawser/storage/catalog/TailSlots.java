@@ -57,11 +57,12 @@ abstract sealed class TailSlots permits StoredReplica {
 
     void removeFirstSlot() {
         first = second;
-        if (--size > 1) {
-            second = slot(2);
+        if (--size < 2) {
+            return;
         }
+        second = slot(2);
         head = cell(1);
-        if (size == 1 && ring.length > FEW * FEW) {
+        if (size == 2 && ring.length > FEW * FEW) {
             ring = new int[FEW];
             head = 0;
         }

@@ -3,6 +3,7 @@ package dev.hawser.storage.log;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The records that are not durable yet, cut into groups. Its lock is never held during I/O. */
@@ -16,7 +17,9 @@ final class GroupQueue {
     /** The start of the group that is taking records. Equal to the tail if there is none. */
     private long openedAt;
     private long requested;
-    private volatile long tail;
+    private long tail;
+    /** For those who do not take the lock. A volatile write would wait until the record had reached memory. */
+    private final AtomicLong shownTail;
     private volatile long synced;
 
     GroupQueue(LogFiles files, TailBuffer buffer, int groupBytes, long start) {
@@ -26,6 +29,7 @@ final class GroupQueue {
         zeros = new byte[files.disk.blockBytes()];
         openedAt = start;
         tail = start;
+        shownTail = new AtomicLong(start);
         synced = start;
     }
 
@@ -37,26 +41,47 @@ final class GroupQueue {
     /** Returns the record's address. */
     synchronized long append(WireWriter record, int shareableBytes, LogRecord.Kind kind, int shard,
             int incarnation, long number) {
-        if (tail + record.size() - openedAt > groupBytes) {
-            closeGroup();
-        }
-        long address = tail == openedAt ? tail + Group.HEADER_BYTES : tail;
+        long address = addressFor(record.size());
         LogRecord.finish(record, address, kind, shard, incarnation, number);
         int bytes = sharedEnd.shorten(record, shareableBytes, address, openedAt);
-        buffer.put(address, record.array(), bytes, synced);
-        tail = address + bytes;
+        buffer.put(address, record.array(), 0, bytes, synced);
+        moveTail(address + bytes);
         return address;
+    }
+
+    synchronized long append(LogRecord.Parts record, int shard, int incarnation, long committed) {
+        long address = addressFor(record.size());
+        LogRecord.finish(record, address, shard, incarnation, committed);
+        int gapAt = record.gapAt;
+        buffer.put(address, record.ends.array(), 0, gapAt, synced);
+        buffer.put(address + gapAt, record.middle, record.from, record.length, synced);
+        buffer.put(address + gapAt + record.length, record.ends.array(), gapAt, record.ends.size() - gapAt, synced);
+        moveTail(address + record.size());
+        return address;
+    }
+
+    private long addressFor(int recordBytes) {
+        if (tail + recordBytes - openedAt > groupBytes) {
+            closeGroup();
+        }
+        return tail == openedAt ? tail + Group.HEADER_BYTES : tail;
+    }
+
+    private void moveTail(long address) {
+        tail = address;
+        shownTail.lazySet(address);
     }
 
     /** Returns the address at which the next group will start. */
     synchronized long closeGroup() {
         if (tail > openedAt) {
             long end = Group.roundUp(tail, zeros.length);
-            buffer.put(tail, zeros, (int) (end - tail), synced);
-            buffer.put(openedAt, Group.header(identity, openedAt, (int) (tail - openedAt)), Group.HEADER_BYTES, synced);
+            buffer.put(tail, zeros, 0, (int) (end - tail), synced);
+            buffer.put(openedAt, Group.header(identity, openedAt, (int) (tail - openedAt)), 0, Group.HEADER_BYTES,
+                    synced);
             closed.add(new Group(openedAt, end));
             openedAt = end;
-            tail = end;
+            moveTail(end);
         }
         return tail;
     }
@@ -83,7 +108,7 @@ final class GroupQueue {
     }
 
     long tail() {
-        return tail;
+        return shownTail.get();
     }
 
     long synced() {
