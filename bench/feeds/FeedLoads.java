@@ -132,6 +132,8 @@ final class FeedLoads {
         time("the end", () -> feeds.page(whole, feeds.end(whole), 1).events().size());
         time("an hour", () -> count(whole.since(march).until(march.plusSeconds(3600))));
         time("one order", () -> count(whole.withPrefix("order-" + count / 200 + "/")));
+        time("many orders", () -> count(whole.withPrefix("order-50")));
+        time("a ninth of the orders", () -> count(whole.withPrefix("order-5")));
         time("usage", () -> writer.usage(tenant(0)).eventsAppended());
         time("March", () -> count(whole.since(march).until(march.plus(Duration.ofDays(31)))));
         time("the year", () -> count(whole));

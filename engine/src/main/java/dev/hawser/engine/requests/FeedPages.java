@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class FeedPages {
     /** How many entries one page looks at. Those that it skips do not count. */
     private static final int MOST_ENTRIES = 50_000;
-    /** After so many of the neighbours' entries in a row, the index may know a quicker way. */
-    private static final int NEIGHBOURS = 256;
+    /** After so many entries in a row with nothing for the feed, the index may know a quicker way. */
+    private static final int MOST_IN_VAIN = 64;
 
     private final LoopView loop;
     private final Store store;
@@ -83,6 +83,7 @@ final class FeedPages {
     private long scan(long after, long committed, LongPredicate mayKeep) {
         FeedSearch search = new FeedSearch(store, history, feed, tenant, after + 1, committed);
         long through = after;
+        int patience = search.isExact() ? 0 : MOST_IN_VAIN;
         int untilSearch = 0;
         for (int looks = 0; through < committed && looks < MOST_ENTRIES; looks++) {
             if (looks > 0 && history.isSlow()) {
@@ -90,7 +91,7 @@ final class FeedPages {
             }
             if (untilSearch-- == 0) {
                 through = Math.min(committed, search.next(through + 1) - 1);
-                untilSearch = NEIGHBOURS;
+                untilSearch = patience;
                 if (through == committed) {
                     break;
                 }
@@ -105,7 +106,7 @@ final class FeedPages {
                 if (feed.mostBytes() != 0 && bytesRead > feed.mostBytes()) {
                     break;
                 }
-                untilSearch = take(entry) && !search.isExact() ? NEIGHBOURS : 0;
+                untilSearch = take(entry) ? patience : untilSearch;
                 if (!mayKeep.test(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
                     return -1;
                 }

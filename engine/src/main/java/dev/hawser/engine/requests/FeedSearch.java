@@ -9,22 +9,27 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.Store;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one page of a feed which entries it need not look at. It speaks for all that was committed before it was made. */
 final class FeedSearch {
     /** A prefix with more streams than this is found by reading the tenant's entries. */
-    private static final int MOST_STREAMS = 64;
-    /** So is one whose reader is this near the end, where that costs less than looking up its streams. */
-    private static final int FEW_ENTRIES = 8;
+    private static final int MOST_STREAMS = 1024;
+    private static final int MOST_ARCHIVED_STREAMS = 64;
+    /** Looking up a stream costs about as much as reading so many entries, so a reader near the end looks up fewer. */
+    private static final int ENTRIES_A_STREAM = 4;
+
+    private record Next(long index, StreamWalk stream) {}
 
     private final History history;
     private final int shard;
     private final Sought sought;
     private final boolean timed;
-    /** Null unless the feed has only these few streams. */
-    private final @Nullable List<StreamWalk> streams;
+    /** The feed's streams, by an index before which each has no more entries. Null unless it has only a few. */
+    private final @Nullable PriorityQueue<Next> streams;
 
     FeedSearch(Store store, History history, Request.Feed feed, @Nullable Id128 tenant, long from, long committed) {
         this.history = history;
@@ -34,31 +39,43 @@ final class FeedSearch {
         sought = new Sought(tenant, filter.since() == null ? Long.MIN_VALUE : filter.since().toEpochMilli(),
                 filter.until() == null ? Long.MAX_VALUE : filter.until().minusNanos(1).toEpochMilli());
         List<String> names = tenant == null ? null : fewNames(store, history, feed, tenant, from, committed);
-        streams = tenant == null || names == null
-                ? null
-                : names.stream().map(name -> new StreamWalk(store, history, feed.shard(),
-                        UnsequencedAppend.streamKey(tenant, name), from)).toList();
-        if (streams != null && streams.size() == 1 && next(from) != Long.MAX_VALUE) {
-            streams.getFirst().expect(feed.limit());
+        if (tenant == null || names == null) {
+            streams = null;
+            return;
+        }
+        streams = new PriorityQueue<>(Comparator.comparingLong(Next::index));
+        for (String name : names) {
+            streams.add(new Next(0, new StreamWalk(store, history, shard, UnsequencedAppend.streamKey(tenant, name))));
+        }
+        if (names.size() == 1 && next(from) != Long.MAX_VALUE) {
+            streams.element().stream.expect(feed.limit());
         }
     }
 
     private static @Nullable List<String> fewNames(Store store, History history, Request.Feed feed, Id128 tenant,
             long from, long committed) {
         String prefix = feed.filter().prefix();
+        boolean inArchive = from <= store.trims().trimmed(feed.shard());
+        int most = (int) Math.min(inArchive ? MOST_ARCHIVED_STREAMS : MOST_STREAMS,
+                (committed - from) / ENTRIES_A_STREAM);
         if (feed.stream() != null) {
             return feed.stream().startsWith(prefix) ? List.of(feed.stream()) : List.of();
-        } else if (prefix.isEmpty() || committed - from < FEW_ENTRIES || !store.listsAllStreams()) {
+        } else if (prefix.isEmpty() || most == 0 || !store.listsAllStreams()) {
             return null;
         }
         try {
-            List<String> names = history
-                    .streams(feed.shard(), tenant, prefix.getBytes(StandardCharsets.UTF_8), MOST_STREAMS + 1).stream()
-                    .takeWhile(name -> name.startsWith(prefix)).toList();
-            return names.size() > MOST_STREAMS ? null : names;
+            // The names after the prefix's last are listed in vain, so it asks for few at first.
+            for (int asked = Math.min(most, 4);; asked = Math.min(most, 4 * asked)) {
+                List<String> names = history
+                        .streams(feed.shard(), tenant, prefix.getBytes(StandardCharsets.UTF_8), asked + 1)
+                        .stream().takeWhile(name -> name.startsWith(prefix)).toList();
+                if (names.size() <= asked || asked == most) {
+                    return names.size() > most ? null : names;
+                }
+            }
         } catch (NeedsArchiveException coldNames) {
             // A reader that is past all that is trimmed must not stop with the archive.
-            if (from <= store.trims().trimmed(feed.shard())) {
+            if (inArchive) {
                 throw coldNames;
             }
             return null;
@@ -76,10 +93,11 @@ final class FeedSearch {
         if (streams == null) {
             return first;
         }
-        long least = Long.MAX_VALUE;
-        for (StreamWalk stream : streams) {
-            least = Math.min(least, stream.next(first));
+        // If the archive is slow, the next page finds these lookups in the cache.
+        while (!streams.isEmpty() && streams.element().index < first && !history.isSlow()) {
+            StreamWalk stream = streams.remove().stream;
+            streams.add(new Next(stream.next(first), stream));
         }
-        return least;
+        return streams.isEmpty() ? Long.MAX_VALUE : Math.max(first, streams.element().index);
     }
 }

@@ -81,7 +81,7 @@ class NarrowFeedsTest {
             long before = viewed(s.b);
             assertEquals(100,
                     page(s, s.b, period(s, Instant.ofEpochMilli(1500), Instant.ofEpochMilli(1600))).events().size());
-            assertTrue(viewed(s.b) - before <= 1024, viewed(s.b) - before + " entries were read");
+            assertTrue(viewed(s.b) - before <= 1024 + 64, viewed(s.b) - before + " entries were read");
         });
     }
 

@@ -5,10 +5,13 @@ import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.play;
 import static dev.hawser.sim.scenarios.Archiving.trimAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Event;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
@@ -24,7 +27,7 @@ class SlowArchiveTest {
     private static final int TOO_MANY_ENTRIES = 40;
 
     @Test
-    void aQuietTenantsFeedPassesItsNeighboursHistory() {
+    void aFeedThatFindsNothingSkipsHistoryOrPassesItInShortPages() {
         play(s -> {
             AtomicReference<String> key = new AtomicReference<>();
             s.operator.createTenant("quiet", 1, key::set);
@@ -33,10 +36,14 @@ class SlowArchiveTest {
                 trimAll(s, 1);
             }
             s.world.archive.set(Fault.SLOW, 1);
+            assertFalse(assertInstanceOf(Reply.FeedPage.class,
+                    s.ask(members(s).getLast(), new Request.Feed(key.get(), "quiet", null, 0, 0, 100, 0))).more());
+            // No index knows a prefix of all tenants' streams, so this one reads every entry.
             long after = 0;
             for (boolean more = true; more;) {
                 Reply.FeedPage page = assertInstanceOf(Reply.FeedPage.class, s.ask(members(s).getFirst(),
-                        new Request.Feed(key.get(), "quiet", null, 0, after, 100, 0)));
+                        new Request.Feed(s.world.keys.adminKey(), null, null, 0, after, 100, 0, Anchor.START,
+                                new FeedFilter("none", null, null), null)));
                 assertTrue((page.through() > after || !page.more()) && page.through() - after < TOO_MANY_ENTRIES,
                         page::toString);
                 after = page.through();
