@@ -37,7 +37,7 @@ class SourceIT extends Rig {
                 List.of(records.get(1).timestamp(), records.get(2).timestamp()));
         ConsumerRecord<String, String> record = records.getFirst();
         assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
-        assertEquals(hawser.events("whole").getLast().timeMillis(), record.timestamp());
+        assertEquals(hawser.events("whole").get(2).timeMillis(), record.timestamp());
         assertEquals(
                 Map.of("hawser.tenant", "whole", "hawser.stream", "Zoë", "hawser.version", "2", "hawser.id", "pay-1",
                         "hawser.type", "Paid", "hawser.format", "json", "hawser.metadata", "{\"a\": 1}"),
