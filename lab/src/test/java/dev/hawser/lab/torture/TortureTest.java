@@ -40,7 +40,8 @@ class TortureTest {
         }
         for (String evidence : List.of("appends_acknowledged", "appends_duplicate", "reads_fresh", "reads_with_token",
                 "feed_events", "stream_feed_events", "all_tenant_feed_events", "positions_saved", "positions_loaded",
-                "exports", "receipts", "lies_told", "stale_position_saves", "trespasses", "replica_stream_copies",
+                "exports", "receipts", "transfers_read", "lies_told", "stale_position_saves", "trespasses",
+                "replica_stream_copies",
                 "replica_chains", "calls_beside_planned_work_answered")) {
             assertTrue(verdict.at("/checked/" + evidence).asLong() > 0, evidence);
         }

@@ -77,6 +77,7 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
                 case Line.Rewind _ -> count.accept("stale_position_saves");
                 case Line.Export _ -> count.accept("exports");
                 case Line.Probe _ -> count.accept("trespasses");
+                case Line.Posted _ -> count.accept("transfers_read");
                 case Line.Receipt _ -> count.accept("receipts");
                 case Line.Copy _ -> count.accept("replica_stream_copies");
                 case Line.Chain _ -> count.accept("replica_chains");
