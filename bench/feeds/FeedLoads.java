@@ -77,9 +77,13 @@ final class FeedLoads {
         int followed = 0;
         for (int count : counts) {
             boolean cold = followed == 0;
+            Semaphore room = new Semaphore(100);
             for (; followed < count; followed++) {
-                pump(feeds.follow(FeedScope.ofStream(tenant(0), "s" + followed), null));
+                room.acquire();
+                feeds.followAsync(FeedScope.ofStream(tenant(0), "s" + followed), null).thenAccept(this::pump)
+                        .whenComplete((_, _) -> room.release());
             }
+            room.acquire(100);
             append(cold ? 3000 : 1000, 1, 1, count, WARM_SECONDS);
             measure(count + " followers", 1000, 1, 1, count);
         }

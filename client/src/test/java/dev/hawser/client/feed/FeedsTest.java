@@ -14,6 +14,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -175,6 +177,19 @@ class FeedsTest {
             }
         }
         assertEquals(history == Anchor.ORIGINAL ? 1 : 2, shards.asked.get() / 1000);
+    }
+
+    @Test
+    void independentAppendsThatShareAnEntryEachEnd() {
+        FakeShards shards = new FakeShards(1);
+        Reply.FeedPage page = new Reply.FeedPage(shards.append("acme", "s", 4), 1, false, List.of(), Anchor.UNKNOWN,
+                List.of(1, 3));
+        WireWriter out = new WireWriter();
+        page.write(out);
+        Slice slice = Slice.of(Cursor.Place.after(0, Anchor.START),
+                (Reply.FeedPage) Reply.read(new WireReader(out.toBytes())), ACME);
+        assertEquals("{0, 2, 3}", slice.ends().toString());
+        assertEquals(3, slice.first(2, true).end().skip());
     }
 
     @Test

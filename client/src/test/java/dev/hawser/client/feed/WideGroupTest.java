@@ -66,6 +66,19 @@ class WideGroupTest extends GroupFixture {
     }
 
     @Test
+    void savesThatARestoreLostAreNotTakenForThoseThatHaveTheirVersions() {
+        Worker worker = join();
+        Positions reader = feeds.positions("acme");
+        saveOneByOne(worker, 3);
+        reader.load("mailer");
+        saves.subList(1, saves.size()).clear();
+        for (int depth = 1; depth <= 4; depth++) {
+            saves.add(Event.json("again-" + depth, "", new PartialSave(depth, 0, 0, List.of()).text()));
+        }
+        assertEquals(3, feeds.page(GROUP.scope(), reader.load("mailer").cursor(), 10).events().size());
+    }
+
+    @Test
     void savesAreWholeWhileTheClusterRefusesOthers() {
         refusesParts = true;
         Worker worker = join();

@@ -123,6 +123,24 @@ class FeedFiltersTest {
     }
 
     @Test
+    void aCursorInsideAnAtomicAppendResumesUnderEachFilter() {
+        Tenant t = Tenant.create("atomic", 1);
+        assertEquals(201,
+                cluster.post(1, t.key, t.path("/appends"),
+                        """
+                                {"appends": [
+                                  {"stream": "x", "events": [{"id": "a", "data": 1}, {"id": "b", "data": 1, "occurred_at": "1999-01-01T00:00:00Z"}]},
+                                  {"stream": "y1", "events": [{"id": "c", "data": 1}, {"id": "d", "data": 1, "occurred_at": "1999-01-01T00:00:00Z"}]},
+                                  {"stream": "y2", "events": [{"id": "e", "data": 1}]}]}""")
+                        .status());
+        assertEquals("a b | c d | e.", t.pages("/feed?limit=2"));
+        assertEquals("a b c d e.", t.pages("/feed?limit=2&whole_appends=true"));
+        assertEquals("c | d | e.", t.pages("/feed?limit=1&prefix=y"));
+        assertEquals("c | d.", t.pages("/streams/y1/feed?limit=1"));
+        assertEquals("b | d.", t.pages("/feed?limit=1&until=2000-01-01T00:00:00Z"));
+    }
+
+    @Test
     void aTokenMustBeOneOfTheFeedsTenant() {
         Tenant t = Tenant.create("wide", 4);
         Tenant other = Tenant.create("other", 1);
