@@ -155,6 +155,14 @@ final class ReadYourWrites extends Check {
                 .filter(event -> isOf(feed, event)).toList();
         require(feed.token() == null || isCommitted(feed.token()), () -> call + " is served without its token's entry");
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
+        for (int i = 0; i < expected.size(); i++) {
+            StoredEvent event = expected.get(i);
+            boolean ends = i + 1 == expected.size() || expected.get(i + 1).index() != event.index()
+                    || (log.get((int) event.index() - 1).entry.body() instanceof EventsBody body && !body.atomic()
+                            && body.sections().stream().anyMatch(section -> section.lastVersion() == event.version()
+                                    && section.unsequenced().stream().equals(event.stream())));
+            require(page.endsAppend(i) == ends, () -> call + " is wrong on whether an append ends at " + event);
+        }
     }
 
     private static boolean isOf(Request.Feed feed, StoredEvent event) {
