@@ -42,4 +42,19 @@ The heap is the nearer limit, and trimming the log would not lower that: it is t
 ## Left
 
 The directory's log is not trimmed. Every node keeps all its deltas, and reads them once in the background after each start. A new member of the directory copies its whole log.
-The heap still holds each entry's position and each order's outcome.
+
+## Outcomes leave the heap
+
+A histogram showed that outcomes were only about a quarter of a signup's heap. Each signup also makes two entries, and each entry had a position, a note's
+description and their boxed keys. Outcomes, grants, positions and those descriptions are now encoded in direct memory (`Outcomes`, `WordRows`).
+We did not move them to the disk: the state machine asks for an outcome on the loop, and may use no file.
+
+One node with a heap of 512 MiB took 400,000 single signups through the Java client, in one run:
+
+| Signups | 5,000 | 150,000 | 275,000 | 400,000 |
+|---|---|---|---|---|
+| Live heap, MB | 77 | 159 | 220 | 287 |
+
+That is 530 bytes each, where it was 1,250. The node then restarted and served 300,000 appends. Being alone it had no base, so that start took 115 s, and the run does not
+show what writing a base of 84 MB costs. The base is now measured first and built in one array of its size, where doubling and a copy took up to three times that.
+A test holds its bytes to those of the earlier code. What is left is the accounts, and about 200 bytes of boxed numbers in `StoredDeltas` and the store's catalog.
