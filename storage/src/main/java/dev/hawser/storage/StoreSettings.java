@@ -32,7 +32,7 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
     /** Sizes that keep a busy store near {@code bytes} of memory: half on the heap and half outside it. */
     public static StoreSettings forMemory(long bytes) {
         long budget = Math.max(bytes, MIB);
-        // An event takes about 270 bytes of a memtable, and there are three: filling, being written, and spare.
+        // An event takes about 260 bytes of a memtable, and there are three: filling, being written, and spare.
         int memtableEvents = share(budget, 1024, KIB, 128 * KIB);
         return new StoreSettings(budget / 2, share(budget, 128, 32 * KIB, 2 * MIB),
                 share(budget, 32, 128 * KIB, 4 * MIB),
@@ -51,8 +51,8 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return Math.min(32 * memtableEvents, 64 * KIB);
     }
 
-    /** The most memory, outside the heap and taken as needed, for copies of the index's filters. */
-    public long indexFilterBytes() {
+    /** The most memory, outside the heap and taken as needed, for copies of the index's filters and heads. */
+    public long residentIndexBytes() {
         return 4 * cacheBytes;
     }
 

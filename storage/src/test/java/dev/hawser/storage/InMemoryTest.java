@@ -42,6 +42,7 @@ class InMemoryTest {
             append(300);
             node.settle();
         }
+        node.disk.cachedPercent = 0;
         assertMissing(reads -> reads.slot(0, 1));
         assertMissing(reads -> reads.findVersion(0, STREAM, 1));
         assertMissing(reads -> reads.view(0, 1));

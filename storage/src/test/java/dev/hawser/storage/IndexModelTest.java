@@ -2,6 +2,7 @@ package dev.hawser.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
@@ -77,7 +78,7 @@ class IndexModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 1048576", "64, 1048576", "64, 4096"})
+    @CsvSource({"4, 1048576", "64, 1048576", "64, 32768", "64, 4096"})
     void lookupsAreExactWhenShortKeysCollideAndWhenFiltersDoNotFit(int keyBits, long cacheBytes) throws IOException {
         fill(keyBits, cacheBytes);
         for (int n = 0; n < 300; n++) {
@@ -98,11 +99,15 @@ class IndexModelTest {
     }
 
     @Test
-    void memoryAloneShowsThatNearlyEveryNewIdIsNew() throws IOException {
+    void withNothingCachedMemoryStillHasEveryHeadAndShowsThatNewIdsAreNew() throws IOException {
         fill(Long.SIZE, 1 << 20);
         node.tick(3);
         node.losePowerAndStart();
+        node.disk.cachedPercent = 0;
+        assertThrows(NotInMemoryException.class, () -> node.store.headInMemory(0, 1, 1, 0));
         node.tick(1);
+        heads.getFirst()
+                .forEach((key, head) -> assertEquals(head, node.store.headInMemory(0, key.high(), key.low(), 0)));
         assertTrue(random.longs(1000).filter(high -> node.store.lacksEvent(0, high, high, 0)).count() > 990);
     }
 

@@ -117,8 +117,8 @@ public final class Indexer {
     }
 
     /** Returns whether it did anything. */
-    public boolean filterStep() {
-        return files.stepFilters();
+    public boolean residentStep() {
+        return files.stepResident();
     }
 
     /** Returns whether it did anything. */

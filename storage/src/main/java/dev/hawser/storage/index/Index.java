@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ public final class Index {
         keys = new Keys(secret, -1L >>> (Long.SIZE - settings.keyBits()));
         memtableRows = settings.memtableEvents();
         filling = newMemtable(memtableRows);
-        view = new IndexView(List.of(filling), List.of(), Backlog.NONE);
+        view = new IndexView(List.of(filling), List.of(), Backlog.NONE, ResidentParts.Copies.NONE);
         spare = memtableRows >= LEAST_SPARE_ROWS ? newMemtable(memtableRows) : null;
     }
 
@@ -76,10 +75,8 @@ public final class Index {
             spare = null;
         }
         Memtable full = filling;
-        full.tenants.settle();
         long added = wordsAdded();
-        view = new IndexView(Stream.concat(Stream.of(fresh), view.memtables.stream()).toList(), view.tables,
-                view.backlog);
+        view = view.withNew(fresh);
         filling = fresh;
         frozenWords = added;
         return full;
@@ -210,7 +207,7 @@ public final class Index {
         }
     }
 
-    /** Returns if a file or a filter may have been closed because a newer view does without it. */
+    /** Returns if a file may have been closed because a newer view does without it. */
     private void requireReplaced(IndexView seen, IllegalStateException closed) {
         if (seen.equals(view)) {
             throw closed;

@@ -10,7 +10,7 @@ import java.util.List;
 public final class IndexBackfill {
     /** Each may wait for the disk. */
     private static final int READS_PER_STEP = 16;
-    private static final int MOST_ROWS = 16 << 10;
+    private static final int MOST_ROWS = 32 << 10;
 
     /** Reads the log. */
     public interface Reader {
@@ -28,7 +28,6 @@ public final class IndexBackfill {
     /** What is neither in a file nor in {@link #rows}. */
     private final Deque<Backlog.Range> left;
     private Memtable rows;
-    private int entries;
     /** Once the rows are being written, the capacity that the next need. */
     private int nextCapacity;
 
@@ -48,12 +47,10 @@ public final class IndexBackfill {
             }
             return false;
         }
-        rows.tenants.settle();
         if (!files.stepWrite(rows, () -> Backlog.of(List.copyOf(left), index.backlog().lacksNames()))) {
             return false;
         }
         rows = index.newMemtable(Math.max(capacity, nextCapacity));
-        entries = 0;
         nextCapacity = 0;
         return true;
     }
@@ -76,8 +73,7 @@ public final class IndexBackfill {
         summaries.reset(0);
         summaries.add(entry, 0, 0, 0);
         int nameRows = Summaries.nameRows(summaries.words(), 0);
-        // Old streams make few rows, so the count bounds what a restart does again.
-        if (!rows.fits(1, 0, nameRows) || entries++ == TenantRows.SPAN_ENTRIES / 4 * capacity) {
+        if (!rows.fits(1, 0, nameRows)) {
             nextCapacity = Math.max(capacity, 2 * nameRows);
             return false;
         }

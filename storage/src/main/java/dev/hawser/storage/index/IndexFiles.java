@@ -41,7 +41,7 @@ public final class IndexFiles {
     private final int mergeWidth;
     private final int stepWords;
     private final TableBuilder.Source builders;
-    private final Filters filters;
+    private final ResidentParts resident;
     private final Purges purges;
     /** By level. Unless one is late the lowest goes first, since it removes the most files for the least work. */
     private final NavigableMap<Long, Merge> merges = new TreeMap<>();
@@ -62,7 +62,7 @@ public final class IndexFiles {
         mergeWidth = settings.mergeWidth();
         stepWords = settings.indexStepWords();
         builders = new TableBuilder.Source(disk, state, secret);
-        filters = new Filters(disk, index, settings.indexFilterBytes());
+        resident = new ResidentParts(disk, index, settings.residentIndexBytes());
         purges = new Purges(settings, this::areFree);
     }
 
@@ -86,7 +86,7 @@ public final class IndexFiles {
         } finally {
             index.change(view -> view.withTables(tables).withBacklog(backlog));
         }
-        filters.plan();
+        resident.plan();
         deleteAllBut(layouts);
     }
 
@@ -109,9 +109,9 @@ public final class IndexFiles {
         }
     }
 
-    /** Copies a little more of the filters into memory, and returns whether it did anything. */
-    public boolean stepFilters() {
-        return filters.step();
+    /** Copies a little more of the {@link ResidentParts} into memory, and returns whether it did anything. */
+    public boolean stepResident() {
+        return resident.step();
     }
 
     /**
@@ -120,7 +120,7 @@ public final class IndexFiles {
      */
     public boolean stepWrite(Memtable memtable) throws IOException {
         // They must keep up on a node that has no time to spare, or its lookups would grow dearer.
-        filters.step();
+        resident.step();
         writingBegan = writers.containsKey(memtable) ? writingBegan : index.wordsAdded();
         writeDueAt = Long.MAX_VALUE;
         if (!stepWrite(memtable, index::backlog)) {
@@ -144,8 +144,8 @@ public final class IndexFiles {
         }
         List<IndexTable> written = writer == null ? List.of() : writer.written;
         index.change(view -> view.withWritten(memtable, written).withBacklog(left.get()));
-        filters.plan();
-        filters.step();
+        resident.plan();
+        resident.step();
         return true;
     }
 
@@ -244,11 +244,11 @@ public final class IndexFiles {
         tables.removeAll(inputs);
         index.change(view -> view.withTables(tables));
         inputs.forEach(IndexTable::close);
-        filters.plan();
+        resident.plan();
     }
 
     public void close() throws IOException {
-        filters.close();
+        resident.close();
         index.view().tables.forEach(IndexTable::close);
         for (MemtableWriter writer : writers.values()) {
             writer.abandon();

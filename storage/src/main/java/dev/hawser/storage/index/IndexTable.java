@@ -2,8 +2,6 @@ package dev.hawser.storage.index;
 
 import dev.hawser.storage.disk.Disk;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Objects;
 
 /** One index file, which never changes. It is mapped, so the operating system's cache decides which rows stay in memory. */
 final class IndexTable {
@@ -38,8 +36,6 @@ final class IndexTable {
     void close() {
         if (!closed) {
             closed = true;
-            Arrays.stream(sections).map(section -> section.resident).filter(Objects::nonNull)
-                    .forEach(Disk.Mapping::close);
             mapping.close();
         }
     }

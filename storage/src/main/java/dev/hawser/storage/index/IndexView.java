@@ -21,14 +21,14 @@ final class IndexView {
     final Backlog backlog;
     private final List<List<IndexTable>> byKind;
     private final IndexView withoutFiles;
-    private final TableSection[] heads;
-    private final TableSection[] ids;
-    private final TableSection[] versions;
-    private final TableSection[] stretches;
+    private final ResidentParts.Copies copies;
+    /** By section. */
+    private final SectionSet[] sets;
     /** By incarnation, the last that was found, since a scan asks for the entries of one in turn. */
     private final @Nullable Stretch[] remembered = new Stretch[REMEMBERED_STRETCHES];
 
-    IndexView(List<Memtable> memtables, List<IndexTable> tables, Backlog backlog) {
+    IndexView(List<Memtable> memtables, List<IndexTable> tables, Backlog backlog, ResidentParts.Copies copies) {
+        this.copies = copies;
         this.memtables = List.copyOf(memtables);
         this.tables = List.copyOf(tables);
         this.backlog = backlog;
@@ -36,10 +36,10 @@ final class IndexView {
                 .map(kind -> tables.stream().filter(table -> table.layout.kind() == kind).toList()).toList();
         searched = Stream.concat(tables(TableLayout.Kind.KEYS).stream(), tables(TableLayout.Kind.OLD).stream())
                 .toList();
-        heads = sections(Section.HEADS);
-        ids = sections(Section.IDS);
-        versions = sections(Section.VERSIONS);
-        stretches = sections(Section.STRETCHES);
+        sets = Section.ALL.stream()
+                .map(section -> new SectionSet(section,
+                        searched.stream().filter(table -> table.layout.sections().contains(section)).toList(), copies))
+                .toArray(SectionSet[]::new);
         withoutFiles = tables.isEmpty() ? this : withTables(List.of());
     }
 
@@ -53,8 +53,8 @@ final class IndexView {
         return this;
     }
 
-    private TableSection[] sections(Section section) {
-        return tables(TableLayout.Kind.KEYS).stream().map(table -> table.section(section)).toArray(TableSection[]::new);
+    SectionSet files(Section section) {
+        return sets[section.ordinal()];
     }
 
     List<IndexTable> tables(TableLayout.Kind kind) {
@@ -62,17 +62,25 @@ final class IndexView {
     }
 
     IndexView withBacklog(Backlog left) {
-        return new IndexView(memtables, tables, left);
+        return new IndexView(memtables, tables, left, copies);
+    }
+
+    IndexView withCopies(ResidentParts.Copies resident) {
+        return new IndexView(memtables, tables, backlog, resident);
+    }
+
+    IndexView withNew(Memtable memtable) {
+        return new IndexView(Stream.concat(Stream.of(memtable), memtables.stream()).toList(), tables, backlog, copies);
     }
 
     IndexView withTables(List<IndexTable> all) {
-        return new IndexView(memtables, all, backlog);
+        return new IndexView(memtables, all, backlog, copies);
     }
 
     /** With the files that now hold a memtable's rows. */
     IndexView withWritten(Memtable memtable, List<IndexTable> files) {
         return new IndexView(memtables.stream().filter(each -> !each.equals(memtable)).toList(),
-                Stream.concat(files.stream(), tables.stream()).toList(), backlog);
+                Stream.concat(files.stream(), tables.stream()).toList(), backlog, copies);
     }
 
     /** Whether all that was read from its memtables until now is true. */
@@ -92,8 +100,9 @@ final class IndexView {
                 }
             }
         }
-        for (TableSection section : heads) {
-            long[] row = section.mayHold(first, mayWait) ? section.find(new long[]{first, low}, mayWait) : null;
+        SectionSet heads = files(Section.HEADS);
+        for (int file = -1; (file = heads.next(file + 1, first, mayWait)) >= 0;) {
+            long[] row = heads.find(file, first, low, mayWait);
             if (row != null) {
                 return new Store.Head(row[2], Keys.index(row[3], near));
             }
@@ -113,13 +122,12 @@ final class IndexView {
             }
         }
         long greatest = 0;
-        for (TableSection section : kind == Section.IDS ? ids : versions) {
-            if (greatest == 0 && section.mayHold(key, mayWait)) {
-                long[] wanted = {key};
-                long number = section.seek(wanted, mayWait);
-                for (long[] row; (row = section.row(number++, wanted, 1)) != null;) {
-                    greatest = Math.max(greatest, indexIfBelow(row[1], incarnation, near, below));
-                }
+        SectionSet files = files(kind);
+        for (int file = -1; greatest == 0 && (file = files.next(file + 1, key, mayWait)) >= 0;) {
+            long[] wanted = {key};
+            long number = files.seek(file, wanted, mayWait);
+            for (long[] row; (row = files.section(file).row(number++, wanted, 1)) != null;) {
+                greatest = Math.max(greatest, indexIfBelow(row[1], incarnation, near, below));
             }
         }
         return greatest;
@@ -152,9 +160,10 @@ final class IndexView {
 
     private @Nullable Stretch findStretch(long position, boolean mayWait) {
         long[] wanted = {Stretches.key(position)};
-        for (TableSection section : stretches) {
-            long number = section.mayHold(wanted[0], mayWait) ? section.seek(wanted, mayWait) : -1;
-            for (long[] row; (row = section.row(number++, wanted, 1)) != null;) {
+        SectionSet files = files(Section.STRETCHES);
+        for (int file = -1; (file = files.next(file + 1, wanted[0], mayWait)) >= 0;) {
+            long number = files.seek(file, wanted, mayWait);
+            for (long[] row; (row = files.section(file).row(number++, wanted, 1)) != null;) {
                 if (Stretches.rowOf(row, position) >= 0) {
                     return new Stretch(row);
                 }
@@ -180,7 +189,7 @@ final class IndexView {
         TableSection section = files.get(low).section(Section.POSITIONS);
         if (files.get(low).layout.id() != file) {
             // It has been written again, and the row has moved.
-            return section.mayHold(key[0], mayWait) ? section.find(key, mayWait) : null;
+            return section.find(key, mayWait);
         }
         if (!mayWait) {
             section.needRows(number, number, false);

@@ -22,11 +22,11 @@ final class LiveCount {
         List<Section> sections = tables.getFirst().layout.kind().sections();
         Section section = sections.get(place % sections.size());
         TableSection source = tables.get(place / sections.size()).section(section);
-        int groupWords = TableLayout.GROUP_ROWS * section.words;
-        long[] groups = new long[Math.ceilDiv(words, groupWords) * groupWords];
+        long[] groups = source.roomForGroups(Math.ceilDiv(words, TableLayout.GROUP_ROWS * section.words));
         int count = source.readInOrder(read, groups);
         for (int row = 0; row < count; row++) {
-            rows[section.ordinal()] += live.test(section, groups, row * section.words) ? 1 : 0;
+            rows[section.ordinal()] += live.test(section, groups,
+                    (int) TableLayout.rowOffset(row, section.words) / Long.BYTES) ? 1 : 0;
         }
         read += count;
         if (read == source.rows()) {

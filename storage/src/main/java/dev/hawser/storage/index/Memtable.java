@@ -1,11 +1,12 @@
 package dev.hawser.storage.index;
 
 import java.lang.invoke.VarHandle;
+import java.util.List;
 
 /** The newest index rows, in a few flat arrays that the garbage collector need not trace. */
 public final class Memtable {
-    static final int BYTES_PER_ROW = 270;
-    /** A memtable that is no larger has room for a new tenant and a new name in every entry. */
+    static final int BYTES_PER_ROW = 260;
+    /** A memtable that is no larger has room for a new name in every entry. */
     private static final int SMALL_ROWS = 1024;
 
     final int capacity;
@@ -25,7 +26,7 @@ public final class Memtable {
         ids = new NewRows(Section.IDS, capacity);
         versions = new NewRows(Section.VERSIONS, capacity);
         heads = new NewRows(Section.HEADS, capacity);
-        tenants = new NewTenants(Math.max(capacity / 2, 2 * Math.min(capacity, SMALL_ROWS)));
+        tenants = new NewTenants(keys, capacity);
         names = new NewNames(Math.max(capacity / 2, Math.min(capacity, SMALL_ROWS)));
     }
 
@@ -53,16 +54,18 @@ public final class Memtable {
 
     /** About what its files will hold. */
     long words() {
-        return Section.ALL.stream().mapToLong(section -> (long) count(section) * section.words).sum();
+        return (long) positions.count() * Section.POSITIONS.words + 2L * ids.count() * Section.IDS.words
+                + (long) heads.count() * Section.HEADS.words
+                + (long) tenants.count() * Section.TENANTS.words + (long) names.count() * Section.NAMES.words;
     }
 
     /** The least with which an empty one is sure to fit it. */
     static int capacityFor(BatchSummary batch) {
-        return Math.max(Math.max(4 * batch.entries(), 2 * batch.nameRows()), batch.events());
+        return Math.max(Math.max(batch.entries(), 2 * batch.nameRows()), batch.events());
     }
 
     boolean fits(int entries, int events, int nameRows) {
-        return entries <= positions.room() && events <= ids.room() && 2 * entries <= tenants.room()
+        return entries <= positions.room() && events <= ids.room() && entries <= tenants.room()
                 && nameRows <= names.room();
     }
 
@@ -108,37 +111,23 @@ public final class Memtable {
     /** The rows that an earlier release's files lack. */
     void addTenantAndNames(int incarnation, long index, long[] summary, int at) {
         if (Summaries.sections(summary, at) > 0) {
-            long low = summary[at + Summaries.TENANT_LOW];
-            tenants.add(keys.first(incarnation, summary[at + Location.OWNER], low), Keys.second(low, incarnation),
-                    index,
-                    summary, at + Summaries.TIMES);
-            tenants.add(TenantRows.ofAll(keys, incarnation), incarnation, index, summary, at + Summaries.TIMES);
+            tenants.add(incarnation, index, summary, at);
         }
         for (int left = Summaries.nameRows(summary, at); left > 0; left--) {
             names.add(incarnation, index, summary, at + Summaries.length(summary, at) - left * NameRows.WORDS);
         }
     }
 
-    int count(Section section) {
+    /** Only once no more are added. */
+    List<SortedRows.Input> rows(Section section) {
         return switch (section) {
-            case POSITIONS -> positions.count();
-            case IDS, VERSIONS -> ids.count();
-            case HEADS -> heads.count();
-            case TENANTS -> tenants.count();
-            case NAMES -> names.count();
-            default -> 0;
-        };
-    }
-
-    TableBuilder.Rows inOrder(Section section, SortedRows.Room room) {
-        return switch (section) {
-            case POSITIONS -> positions.inOrder(room);
-            case IDS -> ids.inOrder(room);
-            case VERSIONS -> versions.inOrder(room);
-            case HEADS -> heads.inOrder(room);
-            case TENANTS -> tenants.inOrder(room);
-            case NAMES -> names.inOrder(room);
-            default -> _ -> false;
+            case POSITIONS -> List.of(positions.rows());
+            case IDS -> List.of(ids.rows());
+            case VERSIONS -> List.of(versions.rows());
+            case HEADS -> List.of(heads.rows());
+            case TENANTS -> List.of(tenants.rows(), tenants.rowsOfAll());
+            case NAMES -> List.of(names.rows());
+            default -> List.of();
         };
     }
 }

@@ -2,7 +2,10 @@ package dev.hawser.storage.index;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Writes a frozen memtable in short steps: a file of positions, and then a file of keys. */
@@ -23,21 +26,31 @@ final class MemtableWriter {
         stretches = new Stretches(builders.nextId, memtable.positions.count());
         builder = memtable.positions.count() == 0
                 ? startKeys()
-                : builders.start(TableLayout.Kind.POSITIONS, builders.nextId, memtable::count, _ -> positions());
+                : builders.start(TableLayout.Kind.POSITIONS, builders.nextId, _ -> memtable.positions.count(),
+                        _ -> positions());
     }
 
     private TableBuilder.Rows positions() {
-        TableBuilder.Rows rows = memtable.inOrder(Section.POSITIONS, room);
-        return sink -> rows.copyNext((words, at) -> {
-            stretches.add(words[at]);
-            sink.add(words, at);
-        });
+        SortedRows rows = new SortedRows(Section.POSITIONS, memtable.rows(Section.POSITIONS), room);
+        return sink -> {
+            boolean copied = rows.copyNext(sink);
+            if (copied) {
+                stretches.add(rows.lastFirstWord());
+            }
+            return copied;
+        };
     }
 
     private TableBuilder startKeys() throws IOException {
+        Map<Section, List<SortedRows.Input>> rows = new EnumMap<>(Section.class);
+        Function<Section, List<SortedRows.Input>> inputs = section -> rows.computeIfAbsent(section, memtable::rows);
         return builders.start(TableLayout.Kind.KEYS, 0,
-                section -> section == Section.STRETCHES ? stretches.count() : memtable.count(section),
-                section -> section == Section.STRETCHES ? stretches : memtable.inOrder(section, room));
+                section -> section == Section.STRETCHES
+                        ? stretches.count()
+                        : inputs.apply(section).stream().mapToLong(SortedRows.Input::count).sum(),
+                section -> section == Section.STRETCHES
+                        ? stretches
+                        : new SortedRows(section, inputs.apply(section), room));
     }
 
     long steps() {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** One section of several tables, in order, without the rows of dropped replicas and trimmed entries. */
 final class MergedRows implements TableBuilder.Rows {
-    private static final int READ_ROWS = 8 * TableLayout.GROUP_ROWS;
+    private static final int READ_GROUPS = 64;
     private static final long PLACE_MASK = 63;
 
     private final Section section;
@@ -17,25 +17,26 @@ final class MergedRows implements TableBuilder.Rows {
 
     private final class Cursor {
         final TableSection source;
-        final long[] rows = new long[READ_ROWS * section.words];
-        /** The offsets in {@link #rows} of the present row, and of the end. */
+        final long[] rows;
+        /** The present row's offset in {@link #rows}, its number there, and how many there are. */
         int at;
-        int end;
+        int row;
+        int count;
         long read;
 
         Cursor(TableSection source) {
             this.source = source;
+            rows = source.roomForGroups(READ_GROUPS);
         }
 
         boolean advance() {
-            at += section.words;
-            if (at >= end) {
-                int count = source.readInOrder(read, rows);
+            if (++row >= count) {
+                count = source.readInOrder(read, rows);
                 read += count;
-                at = 0;
-                end = count * section.words;
+                row = 0;
             }
-            return at < end;
+            at = (int) TableLayout.rowOffset(row, section.words) / Long.BYTES;
+            return row < count;
         }
     }
 
@@ -57,7 +58,7 @@ final class MergedRows implements TableBuilder.Rows {
         }
         int least = least();
         Cursor cursor = cursors[least];
-        if (live.test(section, cursor.rows, cursor.at)) {
+        if (!live.isAnyDead() || live.test(section, cursor.rows, cursor.at)) {
             sink.add(cursor.rows, cursor.at);
         }
         advance(least);
@@ -68,7 +69,8 @@ final class MergedRows implements TableBuilder.Rows {
     private int least() {
         long first = firstWords[0];
         for (int i = 1; i < open; i++) {
-            first = Math.min(first, firstWords[i]);
+            long lead = firstWords[i] - first;
+            first += lead & (lead >> (Long.SIZE - 1));
         }
         int least = (int) (first & PLACE_MASK);
         for (int i = 0; i < open; i++) {
@@ -83,7 +85,7 @@ final class MergedRows implements TableBuilder.Rows {
     private void advance(int place) {
         Cursor cursor = cursors[place];
         if (cursor.advance()) {
-            firstWords[place] = (cursor.rows[cursor.at] & ~PLACE_MASK) | place;
+            firstWords[place] = ((cursor.rows[cursor.at] >> 1) & ~PLACE_MASK) | place;
         } else {
             cursors[place] = cursors[--open];
             firstWords[place] = (firstWords[open] & ~PLACE_MASK) | place;

@@ -44,11 +44,14 @@ final class NameRows {
     private static void writeRow(Id128 node, byte[] bytes, int from, int end, long[] into, int to) {
         into[to] = node.high();
         into[to + 1] = node.low();
-        // Words are compared with their signs, and bytes without.
-        Arrays.fill(into, to + 2, to + WORDS, Long.MIN_VALUE);
-        for (int at = 0; at < Math.min(end - from, PART_BYTES); at++) {
-            into[to + 2 + at / Long.BYTES] ^= Byte
-                    .toUnsignedLong(bytes[from + at]) << (Long.SIZE - Byte.SIZE * (at % Long.BYTES + 1));
+        int last = Math.min(end, from + PART_BYTES);
+        for (int word = 2, at = from; word < WORDS; word++) {
+            long value = 0;
+            for (int shift = Long.SIZE - Byte.SIZE; shift >= 0 && at < last; shift -= Byte.SIZE) {
+                value |= (bytes[at++] & 0xffL) << shift;
+            }
+            // Words are compared with their signs, and bytes without.
+            into[to + word] = value ^ Long.MIN_VALUE;
         }
         into[to + WORDS - 1] |= Math.min(end - from, CONTINUED);
     }

@@ -52,9 +52,8 @@ final class NewNames implements NameScan.Source {
         return row != null && row[0] == key[0] && row[1] == key[1] ? row : null;
     }
 
-    /** Only once no more are added. */
-    TableBuilder.Rows inOrder(SortedRows.Room room) {
-        return new SortedRows(Section.NAMES, added, count.get(), room);
+    SortedRows.Input rows() {
+        return new SortedRows.Input(added, count.get());
     }
 
     private NavigableSet<long[]> catchUp() {

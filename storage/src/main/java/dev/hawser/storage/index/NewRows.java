@@ -30,9 +30,6 @@ final class NewRows {
     private final AtomicInteger count = new AtomicInteger();
     private final AtomicInteger linked = new AtomicInteger();
     private final Semaphore linking = new Semaphore(1);
-    /** Stored, so that the compiler keeps the reads. */
-    @SuppressWarnings("UnusedVariable")
-    private long peeked;
 
     NewRows(Section section, int capacity) {
         this(section, new long[capacity * section.words], new int[Integer.highestOneBit(2 * capacity - 1)],
@@ -75,7 +72,7 @@ final class NewRows {
         }
     }
 
-    void link() {
+    private void link() {
         int end = count.get();
         for (int row = linked.getPlain(); row < end; row++) {
             long hash = Checksums.mix(words[row * rowWords]);
@@ -97,21 +94,6 @@ final class NewRows {
         }
         int end = linked.get();
         return search(first, count.get(), end);
-    }
-
-    /**
-     * For each of some rows, the offset of the newest in its chain, which mostly has the same first word. No branch depends on
-     * what it reads, so the cache misses overlap. For the thread that adds, once it has linked all.
-     */
-    void guessNewest(long[] rows, int count, int[] offsets) {
-        for (int row = 0; row < count; row++) {
-            offsets[row] = ((cells[(int) Checksums.mix(rows[row * rowWords]) & (cells.length - 1)] & ROW_MASK) - 1)
-                    * rowWords;
-        }
-        for (int row = 0; row < count; row++) {
-            int at = offsets[row] & ~(offsets[row] >> 31);
-            peeked += words[at] + words[at + rowWords - 1];
-        }
     }
 
     /** As {@link #newest}, for the rows before the one at this offset. */
@@ -144,8 +126,7 @@ final class NewRows {
         return 1 << (ROW_BITS + (int) (hash >>> 61));
     }
 
-    /** Only once no more are added. */
-    TableBuilder.Rows inOrder(SortedRows.Room room) {
-        return new SortedRows(section, words, count.get(), room);
+    SortedRows.Input rows() {
+        return new SortedRows.Input(words, count.get());
     }
 }

@@ -2,107 +2,104 @@ package dev.hawser.storage.index;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.StampedLock;
 
-/**
- * A memtable's {@link TenantRows}. Each entry's rows wait in a short list, and a whole list is then added to the rows that are
- * there. The thread that adds never waits for a reader.
- */
+/** A memtable's {@link TenantRows}. The thread that adds keeps one for each entry: whoever needs their sums adds them up. */
 final class NewTenants {
     private static final int WORDS = TenantRows.WORDS;
-    private static final int WAITING_ROWS = 64;
+    private static final int REPLICA_SLOTS = 8192;
 
-    private final NewRows rows;
-    private final long[] waiting = new long[WAITING_ROWS * WORDS];
-    private final int[] found = new int[WAITING_ROWS];
+    private final Keys keys;
+    private final long[] added;
     private final AtomicInteger count = new AtomicInteger();
-    private final StampedLock changes = new StampedLock();
+    /** By first word. */
+    private final Map<Long, List<long[]>> sums = new HashMap<>();
+    private int summed;
 
-    NewTenants(int capacity) {
-        this(new NewRows(Section.TENANTS, capacity + WAITING_ROWS));
+    NewTenants(Keys keys, int capacity) {
+        this(keys, new long[capacity * WORDS]);
     }
 
-    private NewTenants(NewRows rows) {
-        this.rows = rows;
+    private NewTenants(Keys keys, long[] added) {
+        this.keys = keys;
+        this.added = added;
     }
 
-    NewTenants recycle() {
-        return new NewTenants(rows.recycle());
+    /** An empty one in the same array. This one stays as its readers have summed it, which may be incomplete. */
+    synchronized NewTenants recycle() {
+        count.set(summed);
+        return new NewTenants(keys, added);
     }
 
     int count() {
-        return rows.count();
+        return count.get();
     }
 
     int room() {
-        return rows.room() - WAITING_ROWS;
+        return added.length / WORDS - count.getPlain();
     }
 
-    /** {@code at} is where a summary has the entry's two times and its usage. */
-    void add(long first, long second, long index, long[] summary, int at) {
+    /** Takes one of some {@link Summaries}. */
+    void add(int incarnation, long index, long[] summary, int at) {
         int to = count.getPlain() * WORDS;
-        waiting[to] = first;
-        waiting[to + 1] = second;
-        waiting[to + TenantRows.LAST_INDEX] = index;
-        waiting[to + TenantRows.FIRST_INDEX] = index;
-        waiting[to + TenantRows.LEAST_TIME] = summary[at];
-        waiting[to + TenantRows.GREATEST_TIME] = summary[at + 1];
-        waiting[to + TenantRows.USAGE] = summary[at + 2];
+        long low = summary[at + Summaries.TENANT_LOW];
+        added[to] = keys.first(incarnation, summary[at + Location.OWNER], low);
+        added[to + 1] = Keys.second(low, incarnation);
+        added[to + TenantRows.LAST_INDEX] = index;
+        added[to + TenantRows.FIRST_INDEX] = index;
+        added[to + TenantRows.LEAST_TIME] = summary[at + Summaries.TIMES];
+        added[to + TenantRows.GREATEST_TIME] = summary[at + Summaries.TIMES + 1];
+        added[to + TenantRows.USAGE] = summary[at + Summaries.TIMES + 2];
         count.setRelease(count.getPlain() + 1);
-        if (count.getPlain() == WAITING_ROWS) {
-            settle();
-        }
-    }
-
-    /** For the thread that adds. */
-    void settle() {
-        int end = count.getPlain();
-        rows.guessNewest(waiting, end, found);
-        long stamp = changes.writeLock();
-        for (int row = 0, at = 0; row < end; row++, at += WORDS) {
-            if (!joins(at, found[row]) && !joins(at, rows.newest(waiting[at]))) {
-                System.arraycopy(waiting, at, rows.words, rows.next(), WORDS);
-                rows.publish();
-                rows.link();
-            }
-        }
-        count.setRelease(0);
-        changes.unlockWrite(stamp);
-    }
-
-    private boolean joins(int at, int to) {
-        return to >= 0 && rows.words[to] == waiting[at] && TenantRows.absorb(rows.words, to, waiting, at);
     }
 
     /** Copies of the rows that have the key's first two words, and at least its third, in order. */
-    List<long[]> from(long[] key) {
-        while (true) {
-            long stamp = changes.tryOptimisticRead();
-            List<long[]> copies = new ArrayList<>();
-            for (int at = (count.get() - 1) * WORDS; at >= 0; at -= WORDS) {
-                copyIfWanted(waiting, at, key, copies);
-            }
-            for (int at = rows.newest(key[0]); at >= 0; at = rows.before(at)) {
-                copyIfWanted(rows.words, at, key, copies);
-            }
-            if (changes.validate(stamp)) {
-                return copies.reversed();
-            }
-            LockSupport.parkNanos(1);
+    synchronized List<long[]> from(long[] key) {
+        long[] row = new long[WORDS];
+        for (int end = count.get(); summed < end; summed++) {
+            System.arraycopy(added, summed * WORDS, row, 0, WORDS);
+            sum(row);
+            row[1] = (int) row[1];
+            row[0] = TenantRows.ofAll(keys, (int) row[1]);
+            sum(row);
+        }
+        return sums.getOrDefault(key[0], List.of()).stream().filter(each -> each[1] == key[1] && each[2] >= key[2])
+                .map(long[]::clone).toList();
+    }
+
+    private void sum(long[] row) {
+        List<long[]> spans = sums.computeIfAbsent(row[0], _ -> new ArrayList<>(1));
+        if (spans.isEmpty() || !TenantRows.absorb(spans.getLast(), 0, row, 0)) {
+            spans.add(row.clone());
         }
     }
 
-    private static void copyIfWanted(long[] words, int at, long[] key, List<long[]> copies) {
-        if (words[at] == key[0] && words[at + 1] == key[1] && words[at + 2] >= key[2]) {
-            copies.add(Arrays.copyOfRange(words, at, at + WORDS));
-        }
+    SortedRows.Input rows() {
+        return new SortedRows.Input(added, count.get());
     }
 
-    /** Only once it has settled for the last time. */
-    TableBuilder.Rows inOrder(SortedRows.Room room) {
-        return rows.inOrder(room);
+    /** The rows for all tenants together, mostly summed. Only once no more are added. */
+    SortedRows.Input rowsOfAll() {
+        int entries = count.get();
+        int[] newest = new int[Math.min(REPLICA_SLOTS, Integer.highestOneBit(2 * entries + 1))];
+        long[] rows = new long[newest.length * WORDS];
+        long[] row = new long[WORDS];
+        int end = 0;
+        for (int entry = 0; entry < entries; entry++) {
+            System.arraycopy(added, entry * WORDS, row, 0, WORDS);
+            row[1] = (int) row[1];
+            int slot = (int) row[1] & (newest.length - 1);
+            if (end == 0 || !TenantRows.absorb(rows, newest[slot], row, 0)) {
+                rows = end == rows.length ? Arrays.copyOf(rows, 2 * end) : rows;
+                row[0] = TenantRows.ofAll(keys, (int) row[1]);
+                System.arraycopy(row, 0, rows, end, WORDS);
+                newest[slot] = end;
+                end += WORDS;
+            }
+        }
+        return new SortedRows.Input(rows, end / WORDS);
     }
 }

@@ -2,7 +2,6 @@ package dev.hawser.storage.index;
 
 import dev.hawser.storage.Store;
 import dev.hawser.storage.disk.Checksums;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lookups in the files of earlier releases, which serve as they are until their entries are trimmed. Tables are newest first. */
@@ -28,17 +27,14 @@ final class OldRows {
 
     private static long @Nullable [] last(IndexView view, Section kind, long first, long second, long version,
             boolean mayWait) {
-        List<IndexTable> tables = view.tables(TableLayout.Kind.OLD);
-        for (int i = 0; i < tables.size(); i++) {
-            TableSection section = tables.get(i).section(kind);
-            if (section.mayHold(first, mayWait)) {
-                long[] after = version == Long.MAX_VALUE
-                        ? new long[]{first, second + 1}
-                        : new long[]{first, second, version + 1};
-                long[] row = section.row(section.seek(after, mayWait) - 1, new long[]{first, second}, 2);
-                if (row != null) {
-                    return row;
-                }
+        SectionSet files = view.files(kind);
+        for (int file = -1; (file = files.next(file + 1, first, mayWait)) >= 0;) {
+            long[] after = version == Long.MAX_VALUE
+                    ? new long[]{first, second + 1}
+                    : new long[]{first, second, version + 1};
+            long[] row = files.section(file).row(files.seek(file, after, mayWait) - 1, new long[]{first, second}, 2);
+            if (row != null) {
+                return row;
             }
         }
         return null;

@@ -21,7 +21,7 @@ enum Section {
     /** See {@link Stretches}. */
     STRETCHES(3, 1, 20),
     /** See {@link TenantRows}. */
-    TENANTS(7, 3, 20),
+    TENANTS(7, 3, 40),
     /** One of {@link NameRows}, and the place of the stream's first entry. */
     NAMES(9, 8, 64);
 

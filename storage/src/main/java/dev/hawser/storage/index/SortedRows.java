@@ -2,6 +2,7 @@ package dev.hawser.storage.index;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One section of a frozen memtable, in order of key. Fetching rows from all over the memtable would cost a cache miss for each.
@@ -13,6 +14,9 @@ final class SortedRows implements TableBuilder.Rows {
     private static final int DIGIT_BITS = 8;
     private static final int FIRST_SHIFT = Long.SIZE - PART_BITS - 2 * DIGIT_BITS;
     private static final long ROW_MASK = (1L << NewRows.ROW_BITS) - 1;
+
+    /** The first rows of an array. */
+    record Input(long[] words, int count) {}
 
     /** Where the parts lie, for one section after another. New arrays of that size would soon have the collector mark the heap. */
     static final class Room {
@@ -36,17 +40,19 @@ final class SortedRows implements TableBuilder.Rows {
     private int partRows;
     private int next;
 
-    SortedRows(Section section, long[] rows, int count, Room room) {
+    SortedRows(Section section, List<Input> inputs, Room room) {
         this.section = section;
         rowWords = section.words;
-        words = room.forWords(rows.length);
-        for (int row = 0; row < count; row++) {
-            ends[partOf(rows[row * rowWords]) + 1]++;
+        words = room.forWords(inputs.stream().mapToInt(input -> input.words.length).sum());
+        for (Input input : inputs) {
+            for (int row = 0; row < input.count; row++) {
+                ends[partOf(input.words[row * rowWords]) + 1]++;
+            }
         }
         order = new long[Arrays.stream(ends).max().orElseThrow()];
         spare = new long[order.length];
         accumulate(ends);
-        deal(rows, count);
+        inputs.forEach(input -> deal(input.words, input.count));
     }
 
     private void deal(long[] rows, int count) {
@@ -75,6 +81,11 @@ final class SortedRows implements TableBuilder.Rows {
         }
         sink.add(words, offset(order[next++]));
         return true;
+    }
+
+    /** Of the row that was copied last. */
+    long lastFirstWord() {
+        return words[offset(order[next - 1])];
     }
 
     private void sortNextPart() {

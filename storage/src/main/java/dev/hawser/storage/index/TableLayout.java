@@ -99,6 +99,11 @@ public record TableLayout(Kind kind, long id, long rank, long[] room, long[] row
         return (GROUP_ROWS * section.words + 1) * Long.BYTES;
     }
 
+    /** From the start of its section's rows. */
+    static long rowOffset(long row, int rowWords) {
+        return (row * rowWords + row / GROUP_ROWS) * Long.BYTES;
+    }
+
     /** Rises with the key, so that buckets and rows are in the same order. */
     static long bucketOf(long firstWord, long buckets) {
         return Math.unsignedMultiplyHigh(firstWord ^ Long.MIN_VALUE, buckets);

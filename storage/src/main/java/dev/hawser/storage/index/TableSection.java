@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,7 @@ final class TableSection {
     /** A reader that goes in order fetches so much at a time. */
     private static final int WINDOW_BYTES = 128 << 10;
 
-    /** A checked copy of the buckets, while {@link Filters} has room for one. */
-    volatile Disk.@Nullable Mapping resident;
+    final long buckets;
     private final Section section;
     private final String file;
     private final Disk.Mapping mapping;
@@ -35,7 +35,6 @@ final class TableSection {
     private final long seed;
     private final int rowWords;
     private final int groupBytes;
-    private final long buckets;
     private final long bucketsAt;
     private final long rowsAt;
     private final long rows;
@@ -59,35 +58,30 @@ final class TableSection {
         return rows;
     }
 
-    long filterBytes() {
-        return rowsAt - bucketsAt;
+    /** Of its rows, or of its filter. */
+    long bytes(boolean ofRows) {
+        return ofRows ? Math.ceilDiv(rows, TableLayout.GROUP_ROWS) * groupBytes : rowsAt - bucketsAt;
     }
 
     /** False only if no row has this first word. */
     boolean mayHold(long first, boolean mayWait) {
-        Disk.Mapping copy = resident;
-        long bucket = bucketOf(first);
-        long bits = section.filterHash(first);
+        long[] filter = checkedBucket(TableLayout.bucketOf(first, buckets), mayWait);
         long missing = 0;
-        if (copy != null) {
-            MemorySegment filter = copy.bytes();
-            for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
-                missing |= TableLayout.filterBit(bits, word) & ~filter.get(WORD, bucket + (long) word * Long.BYTES);
-            }
-        } else if (rows > 0) {
-            need(bucketsAt + bucket, 2L * TableLayout.BUCKET_BYTES, mayWait);
-            long[] filter = checkedBucket(bucket);
-            for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
-                missing |= TableLayout.filterBit(bits, word) & ~filter[word];
-            }
+        for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
+            missing |= TableLayout.filterBit(section.filterHash(first), word) & ~filter[word];
         }
-        return missing == 0 && rows > 0;
+        return missing == 0;
     }
 
     /** The number of the first row that begins with the key's words or greater ones. It and its neighbours are then in memory. */
     long seek(long[] key, boolean mayWait) {
-        long start = firstRow(bucketOf(key[0]));
-        long end = firstRow(bucketOf(key[0]) + TableLayout.BUCKET_BYTES);
+        long bucket = TableLayout.bucketOf(key[0], buckets);
+        return seek(key, checkedBucket(bucket, mayWait)[TableLayout.FILTER_WORDS],
+                checkedBucket(bucket + 1, mayWait)[TableLayout.FILTER_WORDS], mayWait);
+    }
+
+    /** The same, given the rows of the key's bucket. */
+    long seek(long[] key, long start, long end, boolean mayWait) {
         long low = start;
         long high = end;
         for (boolean fetched = false; low < high || !fetched;) {
@@ -104,7 +98,7 @@ final class TableSection {
         }
         // The search read unchecked rows, but the two on either side of where it stopped prove the result.
         if ((low < end && isBelow(checkedRow(low), key)) || (low > start && !isBelow(checkedRow(low - 1), key))) {
-            return seek(key, mayWait); // One has been mended since it misled the search.
+            return seek(key, start, end, mayWait); // One has been mended since it misled the search.
         }
         return low;
     }
@@ -136,10 +130,8 @@ final class TableSection {
 
     /** In order, the rows at or above a key that have its first two words. */
     Stream<long[]> from(long[] key) {
-        return mayHold(key[0], true)
-                ? LongStream.range(seek(key, true), rows).mapToObj(this::checkedRow)
-                        .takeWhile(row -> row[0] == key[0] && row[1] == key[1])
-                : Stream.empty();
+        return LongStream.range(seek(key, true), rows).mapToObj(this::checkedRow)
+                .takeWhile(row -> row[0] == key[0] && row[1] == key[1]);
     }
 
     /** For one thread's scan of names. A seek just past the last row that it gave reads only the next. */
@@ -173,61 +165,71 @@ final class TableSection {
         }
     }
 
-    private long firstRow(long bucket) {
-        Disk.Mapping copy = resident;
-        return copy == null
-                ? checkedBucket(bucket)[TableLayout.FILTER_WORDS]
-                : copy.bytes().get(WORD, bucket + TableLayout.FILTER_WORDS * Long.BYTES);
-    }
-
-    private long[] checkedBucket(long bucket) {
-        long[] words = new long[BUCKET_WORDS];
-        copyChecked(bucketsAt + bucket, BUCKET_WORDS, words, 0);
-        return words;
+    private long[] checkedBucket(long bucket, boolean mayWait) {
+        long at = bucketsAt + bucket * TableLayout.BUCKET_BYTES;
+        need(at, TableLayout.BUCKET_BYTES, mayWait);
+        return checkedWords(at, BUCKET_WORDS, 0, BUCKET_WORDS);
     }
 
     private long[] checkedRow(long number) {
-        long[] group = new long[groupWords()];
-        copyChecked(groupAt(number), group.length, group, 0);
-        int at = (int) (number % TableLayout.GROUP_ROWS) * rowWords;
-        return Arrays.copyOfRange(group, at, at + rowWords);
+        return checkedWords(groupAt(number), groupWords(), (int) (number % TableLayout.GROUP_ROWS) * rowWords,
+                rowWords);
     }
 
-    /** Fills {@code into} with whole groups from row {@code from} on, and returns how many rows that gave. */
+    /** For {@link #readInOrder}. */
+    long[] roomForGroups(int groups) {
+        return new long[(int) Math.min(groups, rows / TableLayout.GROUP_ROWS + 1) * (groupWords() + 1)];
+    }
+
+    /** Fills {@code into} with whole groups from row {@code from} on, as they lie in the file, and returns how many rows that gave. */
     int readInOrder(long from, long[] into) {
-        int count = (int) Math.min(into.length / rowWords, rows - from);
-        long window = groupAt(from + count) / WINDOW_BYTES;
-        if (count > 0 && (from == 0 || groupAt(from) / WINDOW_BYTES != window)) {
-            mapping.fetch(groupAt(from), (window + 1) * WINDOW_BYTES - groupAt(from));
-        }
-        for (int row = 0; row < count; row += TableLayout.GROUP_ROWS) {
-            copyChecked(groupAt(from + row), groupWords(), into, row * rowWords);
+        int count = (int) Math.min((long) (into.length / (groupWords() + 1)) * TableLayout.GROUP_ROWS, rows - from);
+        if (count > 0) {
+            readGroups(groupAt(from), groupWords(), into,
+                    Math.ceilDiv(count, TableLayout.GROUP_ROWS) * (groupWords() + 1), from == 0);
         }
         return count;
     }
 
-    /** The checked buckets from this many bytes into the filter on, as far as one window goes. */
-    long[] readBuckets(long from) {
-        long[] words = new long[(int) Math.min(WINDOW_BYTES, filterBytes() - from) / Long.BYTES];
-        mapping.fetch(bucketsAt + from, (long) words.length * Long.BYTES);
-        for (int word = 0; word < words.length; word += BUCKET_WORDS + 1) {
-            copyChecked(bucketsAt + from + (long) word * Long.BYTES, BUCKET_WORDS, words, word);
+    /** Checks some of the rows or the filter from an offset on, copies them to any memory that is given, and returns their bytes. */
+    long copy(boolean ofRows, long from, @Nullable MemorySegment into) {
+        int words = ofRows ? groupWords() : BUCKET_WORDS;
+        long[] groups = new long[(int) Math.min((bytes(ofRows) - from) / Long.BYTES, 256L * (words + 1))];
+        readGroups((ofRows ? rowsAt : bucketsAt) + from, words, groups, groups.length, from == 0);
+        if (into != null) {
+            MemorySegment.copy(groups, 0, into, WORD, 0, groups.length);
         }
-        return words;
+        return (long) groups.length * Long.BYTES;
+    }
+
+    private void readGroups(long at, int words, long[] into, int length, boolean isFirst) {
+        long window = (at + (long) length * Long.BYTES) / WINDOW_BYTES;
+        if (isFirst || at / WINDOW_BYTES != window) {
+            mapping.fetch(at, (window + 1) * WINDOW_BYTES - at);
+        }
+        MemorySegment.copy(bytes, WORD, at, into, 0, length);
+        for (int group = 0; group < length; group += words + 1) {
+            long groupAt = at + (long) group * Long.BYTES;
+            long check = seed + groupAt;
+            for (int word = group; word < group + words; word++) {
+                check = Checksums.fold(check, into[word]);
+            }
+            if (check != into[group + words]) {
+                System.arraycopy(checkedWords(groupAt, words, 0, words), 0, into, group, words);
+            }
+        }
     }
 
     void checkAll() {
-        for (long done = 0; done < filterBytes();) {
-            done += (long) readBuckets(done).length * Long.BYTES;
-        }
-        long[] groups = new long[8 * groupWords()];
-        for (long row = 0; row < rows;) {
-            row += readInOrder(row, groups);
+        for (boolean ofRows : List.of(false, true)) {
+            for (long done = 0; done < bytes(ofRows);) {
+                done += copy(ofRows, done, null);
+            }
         }
     }
 
     private long rowAt(long number) {
-        return groupAt(number) + number % TableLayout.GROUP_ROWS * rowWords * Long.BYTES;
+        return rowsAt + TableLayout.rowOffset(number, rowWords);
     }
 
     private long groupAt(long row) {
@@ -238,24 +240,24 @@ final class TableSection {
         return TableLayout.GROUP_ROWS * rowWords;
     }
 
-    /** How far into the filter the key's bucket is. */
-    private long bucketOf(long first) {
-        return TableLayout.bucketOf(first, buckets) * TableLayout.BUCKET_BYTES;
-    }
-
-    /** Copies the words that one check covers. */
-    private void copyChecked(long at, int words, long[] into, int offset) {
-        if (!copyIfSound(at, words, into, offset)
-                && !parity.mend(at, words + 1, () -> copyIfSound(at, words, into, offset))) {
+    /** So many of the words that one check covers, after the first {@code skip}. */
+    private long[] checkedWords(long at, int words, int skip, int count) {
+        long[] into = new long[count];
+        if (!copyIfSound(at, words, skip, into)
+                && !parity.mend(at, words + 1, () -> copyIfSound(at, words, skip, into))) {
             throw new IndexDamagedException(file);
         }
+        return into;
     }
 
-    private boolean copyIfSound(long at, int words, long[] into, int offset) {
-        MemorySegment.copy(bytes, WORD, at, into, offset, words);
+    private boolean copyIfSound(long at, int words, int skip, long[] into) {
         long check = seed + at;
-        for (int word = offset; word < offset + words; word++) {
-            check = Checksums.fold(check, into[word]);
+        for (int word = 0; word < words; word++) {
+            long value = word(at, word);
+            check = Checksums.fold(check, value);
+            if (word >= skip && word < skip + into.length) {
+                into[word - skip] = value;
+            }
         }
         return check == word(at, words);
     }

@@ -127,8 +127,11 @@ public final class TenantRows {
     private List<Supplier<Stream<long[]>>> sources(IndexView view) {
         List<Supplier<Stream<long[]>>> sources = new ArrayList<>();
         view.memtables.forEach(memtable -> sources.add(() -> memtable.tenants.from(key).stream()));
-        view.tables(TableLayout.Kind.KEYS)
-                .forEach(table -> sources.add(() -> table.section(Section.TENANTS).from(key)));
+        SectionSet files = view.files(Section.TENANTS);
+        for (int file = -1; (file = files.next(file + 1, key[0], true)) >= 0;) {
+            TableSection section = files.section(file);
+            sources.add(() -> section.from(key));
+        }
         return sources;
     }
 }

@@ -66,7 +66,7 @@ public final class Background {
         jobs = List.of(new Job(() -> indexer.writeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
                 new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
                 new Job(() -> indexer.mergeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
-                new Job(() -> Urgency.INDEX, indexer::filterStep), new Job(() -> Urgency.REDUNDANCY, mender::step),
+                new Job(() -> Urgency.INDEX, indexer::residentStep), new Job(() -> Urgency.REDUNDANCY, mender::step),
                 new Job(this::urgencyOfCompaction, compactor::step),
                 new Job(() -> Urgency.MOVE, backfiller::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);

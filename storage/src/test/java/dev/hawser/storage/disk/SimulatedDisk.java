@@ -48,6 +48,8 @@ public final class SimulatedDisk {
     private int lastMount;
     private boolean failNextSync;
     private boolean stalled;
+    /** Of each mapped file's parts. The rest are never cached, not even after they have been read. */
+    public int cachedPercent = 75;
 
     public SimulatedDisk(long seed) {
         random = new SplittableRandom(seed);

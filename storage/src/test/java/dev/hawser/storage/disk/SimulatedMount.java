@@ -53,19 +53,18 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
     @Override
     public Mapping map(String name) throws IOException {
         SimulatedFile file = disk.find(mount, name);
-        return new Memory(MemorySegment.ofArray(file.bytes()).asSlice(0, file.size()));
+        return new Memory(MemorySegment.ofArray(file.bytes()).asSlice(0, file.size()), disk);
     }
 
     @Override
     public Mapping memory(long bytes) {
-        return new Memory(MemorySegment.ofArray(new byte[(int) bytes]));
+        return new Memory(MemorySegment.ofArray(new byte[(int) bytes]), disk);
     }
 
-    /** A quarter of all parts are never cached, not even after they have been read. */
-    private record Memory(MemorySegment bytes) implements Mapping {
+    private record Memory(MemorySegment bytes, SimulatedDisk disk) implements Mapping {
         @Override
         public boolean isCached(long offset, long length) {
-            return Checksums.mix(offset + bytes.byteSize()) % 4 != 0;
+            return Math.floorMod(Checksums.mix(offset + bytes.byteSize()), 100) < disk.cachedPercent;
         }
 
         @Override
