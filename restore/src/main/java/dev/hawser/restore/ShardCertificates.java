@@ -13,7 +13,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
@@ -108,7 +108,7 @@ final class ShardCertificates {
     LogPosition lastEvent(Base base) {
         return Fetch.unlessDamaged(() -> Fetch.<@Nullable LogPosition>patiently(
                 () -> LongStream.iterate(base.end().index(), index -> index > 0, index -> index - 1)
-                        .mapToObj(log(base)::entry).filter(entry -> entry.body() instanceof EventBatch).findFirst()
+                        .mapToObj(log(base)::entry).filter(entry -> entry.body() instanceof EventsBody).findFirst()
                         .map(Entry::position).orElse(null)),
                 _ -> {});
     }

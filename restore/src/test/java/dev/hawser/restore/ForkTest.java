@@ -71,6 +71,16 @@ class ForkTest {
     }
 
     @Test
+    void aBranchOfAtomicAppendsIsDatedByThem() {
+        Base shared = old.archive(0, null, 1).getLast();
+        old.archive(0, shared, 2);
+        old.streams = List.of("s", "t");
+        LogPosition kept = old.archive(0, shared, 1).getLast().end();
+
+        assertEquals(kept, cut(naming(HistoryChoice.NEWEST), false).end());
+    }
+
+    @Test
     void theRunningClusterSaysWhichBranchIsItsOwn() {
         Base shared = old.archive(0, null, 1).getLast();
         long version = old.directory.version();

@@ -33,6 +33,7 @@ import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -71,6 +72,8 @@ final class OldCluster {
     int generation;
     /** Whether volumes have only their control entries. */
     boolean quiet;
+    /** Those that each append writes. */
+    List<String> streams = List.of("s");
     /** Each event and record is dated a second after the last. */
     private long clock;
 
@@ -204,9 +207,12 @@ final class OldCluster {
         for (Base previous = from; bases.size() < volumes; previous = bases.getLast()) {
             Entry control = after(previous == null ? LogPosition.origin(cluster, shard) : previous.end(), shard,
                     control(shard));
-            Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, clock += 1000,
-                    new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
-                            List.of(Event.binary("e" + control.index(), "", new byte[9])))));
+            clock += 1000;
+            Entry event = after(control.position(), shard,
+                    EventsBody.of(streams.stream().map(stream -> new EventBatch(control.index() / 2 + 1, clock,
+                            new UnsequencedAppend(new Id128(7, 7), "acme", stream, Id128.random(random),
+                                    List.of(Event.binary("e" + control.index(), "", new byte[9])))))
+                            .toList()));
             // As in a cluster that was upgraded after its first volume.
             Volume volume = Volume.empty(previous != null, new VolumeBuffer());
             for (Entry entry : quiet ? List.of(control) : List.of(control, event)) {
