@@ -75,7 +75,7 @@ final class BaseInstaller {
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
         ArchiveCertificate read = readBack.certificate(shard);
-        if (read == null || through > read.through() || !publisher.isReady() || set.mustKeepLogs()
+        if (read == null || through > readBack.trimmableThrough(shard) || !publisher.isReady() || set.mustKeepLogs()
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }
@@ -162,8 +162,8 @@ final class BaseInstaller {
                 new OverruledLogs(set).setAside(shard, 0, set::replaceWithEmpty);
                 return;
             }
-            readBack.onStartFrom(shard, base);
             LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
+            readBack.onStartFrom(shard);
         };
         Hash digest = certificate.statement().base();
         fetch(shard, () -> descent.read(loop.cluster(), set.histories.objects(shard.id), digest), keptNow(shard),

@@ -121,7 +121,8 @@ final class TrimSchedule {
     }
 
     private void consider(List<HostedShard> shards, Runnable judged) {
-        List<Asked> asked = shards.stream().map(shard -> new Asked(shard, trimmable(shard), readBack.through(shard)))
+        List<Asked> asked = shards.stream()
+                .map(shard -> new Asked(shard, trimmable(shard), readBack.trimmableThrough(shard)))
                 .toList();
         loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> {
             judged.run();
@@ -153,7 +154,7 @@ final class TrimSchedule {
         } else if (verdict.wanted() == 0) {
             trimmedUnder.put(asked.shard.id, asked.certified);
         }
-        readBack.want(asked.shard, verdict.wanted());
+        readBack.wantToTrim(asked.shard, verdict.wanted());
         if (verdict.trimTo() == 0) {
             renewBase(asked.shard);
         } else {
@@ -168,7 +169,7 @@ final class TrimSchedule {
     private void renewBase(HostedShard shard) {
         StoredBase stored = loop.store.trims().base(shard.id);
         if (stored != null && readBack.through(shard) > stored.certificate().through()
-                && !isInForce(stored.certificate())
+                && (!isInForce(stored.certificate()) || readBack.isDueToBeStored(shard))
                 && loop.store.health() == Store.Health.OK) {
             installer.trim(shard, stored.trimmed().index());
         }
@@ -205,7 +206,7 @@ final class TrimSchedule {
     private void onDamage(HostedShard shard, long index) {
         Store.Span span = index <= certified(shard) ? loop.store.span(shard.id, index) : null;
         if (span != null) {
-            readBack.want(shard, span.last());
+            readBack.wantToTrim(shard, span.last());
             installer.trim(shard, span.last());
         }
     }

@@ -214,8 +214,12 @@ public sealed interface Message {
      */
     record Kept(int shard, long passedOver, long readThrough, long certified, boolean counts) implements ForArchive {}
 
-    /** The volumes with the entries after one index, through a certificate's end, have been read back from the archive. From level 4. */
-    record ReadBack(int shard, long after, LogPosition end) implements ForArchive {}
+    /**
+     * The volumes with the entries after one index, through a certificate's end, have been read back from the archive. From level 4.
+     *
+     * @param again whether that was the second time, just before a trim
+     */
+    record ReadBack(int shard, boolean again, long after, LogPosition end) implements ForArchive {}
 
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}.

@@ -170,7 +170,7 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.BasePart(shard, new byte[]{3}));
         sent(boot, to, new Message.KeptRequest(shard, 1));
         sent(boot, to, new Message.Kept(shard, 0, 1, 1, true));
-        sent(boot, to, new Message.ReadBack(shard, 0, batch.end()));
+        sent(boot, to, new Message.ReadBack(shard, false, 0, batch.end()));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
                 new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
     }

@@ -202,6 +202,44 @@ class LastCopiesTest {
     }
 
     @Test
+    void aNewMemberSkipsWhatHasBeenReadBackThoughTheOthersKeepIt() {
+        playReadAhead((s, _) -> {
+            long certified = s.replica(s.a).log().archived().through();
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            s.moveAndWait(s.a, s.b, s.d);
+            assertTrue(trimmed(s.d) >= certified && trimmed(s.a) < certified);
+        });
+    }
+
+    /** A trim makes the index durable, so after the restart the nodes know only that the volume was once sound. */
+    @Test
+    void aVolumeThatIsDamagedAfterItsFirstReadingIsNotTrimmed() {
+        playReadAhead((s, volume) -> {
+            s.rotate(s.a, s.b, s.c);
+            s.run(5 * SECOND);
+            long first = ChainPage.read(s.world.cluster(), new WireReader(objects(s).get(volume))).firstIndex();
+            members(s).forEach(
+                    member -> assertTrue(member.boot().store().trims().base(0).certificate().through() > first));
+            flipABit(s, volume);
+            restart(s, members(s));
+            assertAllKeep(s, volume);
+        });
+    }
+
+    /** The script gets the name of a sound volume that has been read back, and that nobody has trimmed. */
+    private static void playReadAhead(BiConsumer<Stage, String> script) {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            s.world.localRetentionBytes = 0;
+            restart(s, members(s));
+            String volume = damageNextVolume(s, archivist);
+            flipABit(s, volume);
+            s.run(130 * SECOND);
+            script.accept(s, volume);
+        });
+    }
+
+    @Test
     void oneMembersReadingServesAll() {
         playArchived((s, archivist) -> {
             long end = s.replica(s.a).log().archived().through();
@@ -224,11 +262,11 @@ class LastCopiesTest {
             s.world.archive.hide(name -> name.matches(VOLUME));
             Archiving.keepNothing(s);
             LogPosition end = s.replica(s.b).log().archived().statement().end();
-            s.deliver(s.d, s.b, new Message.ReadBack(0, 0, end));
-            s.deliver(s.a, s.b, new Message.ReadBack(0, 1, end));
-            s.deliver(s.a, s.b, new Message.ReadBack(0, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
+            s.deliver(s.d, s.b, new Message.ReadBack(0, false, 0, end));
+            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 1, end));
+            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
             Archiving.assertNothingIsTrimmed(s, 0);
-            s.deliver(s.a, s.b, new Message.ReadBack(0, 0, end));
+            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 0, end));
             s.until("it trims", () -> trimmed(s.b) > 0);
         });
     }

@@ -1,0 +1,228 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.archive.shard.ReadBack;
+import dev.hawser.archive.volume.VolumeBuffer;
+import dev.hawser.consensus.RaftLog;
+import dev.hawser.directory.Build;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.storage.Store;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads each shard's volumes back in order, as far as it is asked to. A member that has read one tells the others. On the loop. */
+final class ReadBackPass {
+    /** Members often want the same volume at once, so each waits this much longer than the one before it. */
+    private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A reading that fails may have fetched a whole volume first. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /**
+     * What a node's passes have in common.
+     *
+     * @param newest gives the certificate past which a shard cannot be read
+     * @param buffers of readings that have ended well, so no more than the lane runs at once
+     */
+    record Shared(ShardSet set, LostObjects lostObjects, Lane lane,
+            Function<HostedShard, @Nullable ArchiveCertificate> newest,
+            Consumer<HostedShard> onReached, Queue<VolumeBuffer> buffers) {}
+
+    private static final class Progress {
+        /** This process knows that all after this entry has been read, through the end of {@link #read}. */
+        final long after;
+        @Nullable
+        Certified read;
+        long wanted;
+        /** The part of that which a trim or a member waits for. */
+        long needed;
+        long startAt;
+        boolean running;
+
+        Progress(long after) {
+            this.after = after;
+        }
+    }
+
+    private final Shared shared;
+    private final ShardSet set;
+    private final Loop loop;
+    private final boolean again;
+    private final ToLongFunction<HostedShard> floor;
+    private final Map<HostedShard, Progress> byShard = new LinkedHashMap<>();
+
+    /**
+     * @param again as in its {@link Message.ReadBack}
+     * @param floor gives the last entry that needs no reading
+     */
+    ReadBackPass(Shared shared, boolean again, ToLongFunction<HostedShard> floor) {
+        this.shared = shared;
+        set = shared.set;
+        loop = set.loop;
+        this.again = again;
+        this.floor = floor;
+    }
+
+    private Progress progress(HostedShard shard) {
+        return byShard.computeIfAbsent(shard, _ -> new Progress(floor.applyAsLong(shard)));
+    }
+
+    /** Of the last volume that has been read, unless the log has been replaced since. */
+    @Nullable
+    ArchiveCertificate certificate(HostedShard shard) {
+        Certified read = progress(shard).read;
+        return read != null && shard.replica.log().holds(read.certificate().statement().end())
+                ? read.certificate()
+                : null;
+    }
+
+    long through(HostedShard shard) {
+        ArchiveCertificate certificate = certificate(shard);
+        return Math.max(floor.applyAsLong(shard), certificate == null ? 0 : certificate.through());
+    }
+
+    /** Has it read through a certified entry, by this node unless another member is quicker. */
+    void want(HostedShard shard, long entry, boolean isNeeded) {
+        Progress progress = progress(shard);
+        if (progress.wanted <= through(shard)) {
+            progress.startAt = loop.now() + turn(shard) * TURN_NANOS;
+        }
+        progress.wanted = Math.max(progress.wanted, entry);
+        progress.needed = Math.max(progress.needed, isNeeded ? entry : 0);
+        proceed(shard, progress);
+    }
+
+    private int turn(HostedShard shard) {
+        return !isShared() || shard.replica.leads() || loop.store.health() != Store.Health.OK
+                ? 0
+                : 1 + shard.replica.log().configuration().voters().indexOf(loop.self());
+    }
+
+    private boolean isShared() {
+        return loop.directory.level() >= Build.FOURTH_LEVEL;
+    }
+
+    private void proceed(HostedShard shard, Progress progress) {
+        long after = through(shard);
+        ArchiveCertificate newest = progress.wanted > after ? shared.newest.apply(shard) : null;
+        if (newest == null || newest.through() <= after || progress.running || loop.now() - progress.startAt < 0) {
+            return;
+        }
+        progress.running = true;
+        Reading reading = new Reading(new Certified(newest, shard.committed()), after, searchAfter(progress));
+        shared.lane.<Certified>run(shard.id, progress.needed > after ? Urgency.INDEX : Urgency.MOVE,
+                shared.lostObjects.<Certified>watching(shard.id, reading, () -> after + 1),
+                () -> !shard.isDropped() && progress.equals(byShard.get(shard)), read -> {
+                    progress.running = false;
+                    if (progress.equals(byShard.get(shard))) {
+                        onRead(shard, progress, read, after);
+                    }
+                });
+    }
+
+    private void onRead(HostedShard shard, Progress progress, @Nullable Certified read, long after) {
+        if (read != null && advance(shard, progress, read)) {
+            Message.ReadBack news = new Message.ReadBack(shard.id, again, progress.after,
+                    read.certificate().statement().end());
+            shard.replica.log().configuration().members().stream()
+                    .filter(member -> isShared() && member.node() != loop.self())
+                    .forEach(member -> set.host.send(member.node(), news));
+        } else if (through(shard) == after) {
+            progress.startAt = loop.now() + RETRY_NANOS;
+        }
+        proceed(shard, progress);
+    }
+
+    /** News that leaves a gap, or that is lost, only makes this node read for itself. */
+    void onNews(HostedShard shard, int from, Message.ReadBack news) {
+        RaftLog log = shard.replica.log();
+        ArchiveCertificate newest = log.archived();
+        long known = through(shard);
+        long end = news.end().index();
+        if (newest == null || log.configuration().member(from) == null || news.after() > known || end <= known
+                || end > newest.through()) {
+            return;
+        }
+        Progress progress = progress(shard);
+        Certified latest = new Certified(newest, shard.committed());
+        long searched = searchAfter(progress);
+        loop.offload(Urgency.INDEX, () -> latest.firstSoundThrough(loop.store, end, searched), found -> {
+            if (found.certificate().statement().end().equals(news.end()) && advance(shard, progress, found)) {
+                // Its sender is probably reading the next volume already.
+                progress.startAt = loop.now() + turn(shard) * TURN_NANOS;
+            }
+        });
+    }
+
+    /** After a backlog, a certificate lies far past its volume, but never before the last one. */
+    private static long searchAfter(Progress progress) {
+        return progress.read == null ? 0 : progress.read.at();
+    }
+
+    private boolean advance(HostedShard shard, Progress progress, Certified read) {
+        long before = through(shard);
+        LogPosition end = read.certificate().statement().end();
+        if (shard.isDropped() || end.index() <= before || !shard.replica.log().holds(end)) {
+            return false;
+        }
+        progress.read = read;
+        if (before < progress.needed && progress.needed <= end.index()) {
+            shared.onReached.accept(shard);
+        }
+        return true;
+    }
+
+    /** Reads the next volume, or the next few if this log does not give the next one's certificate. */
+    private final class Reading implements Supplier<@Nullable Certified> {
+        private final Certified newest;
+        private final long after;
+        private final long searched;
+        private @Nullable Certified target;
+        private @Nullable ReadBack volumes;
+        private VolumeBuffer buffer = new VolumeBuffer();
+
+        Reading(Certified newest, long after, long searched) {
+            this.newest = newest;
+            this.after = after;
+            this.searched = searched;
+        }
+
+        @Override
+        public @Nullable Certified get() {
+            if (volumes == null) {
+                target = newest.firstSoundThrough(loop.store, after + 1, searched);
+                ArchiveStatement statement = target.certificate().statement();
+                buffer = Objects.requireNonNullElse(shared.buffers.poll(), buffer);
+                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after, buffer);
+            }
+            if (!volumes.step()) {
+                return null;
+            }
+            shared.buffers.add(buffer);
+            return target;
+        }
+    }
+
+    void forget(Predicate<HostedShard> shards) {
+        byShard.keySet().removeIf(shards);
+    }
+
+    void eachSecond() {
+        forget(HostedShard::isDropped);
+        byShard.forEach(this::proceed);
+    }
+}
