@@ -69,15 +69,15 @@ public final class ReadBack {
             planInLogOrder(base, before == null ? 1 : before.end().index() + 1);
         } else {
             List<PageRef> left = new ArrayList<>(layout.objects());
-            steps.add(() -> readSome(left));
+            steps.add(() -> readSome(left, layout));
         }
         if (before != null && before.end().index() > after) {
             then(() -> plan(before));
         }
     }
 
-    private boolean readSome(List<PageRef> left) {
-        left.subList(0, buffer.fetchSome(objects, left).size()).clear();
+    private boolean readSome(List<PageRef> left, TenantLayout layout) {
+        left.subList(0, buffer.fetchSome(objects, left, layout.owners().size()).size()).clear();
         return left.isEmpty();
     }
 

@@ -49,7 +49,9 @@ final class TenantScan {
     private final ArrayDeque<VolumeBuffer.Fetched> fetched = new ArrayDeque<>();
     private int object;
     private int offset;
+    /** The pages of bodies so far, and those before the present object. */
     private int pages;
+    private int pagesBefore;
     private long volumeEnd;
     private long lastWithEvents;
 
@@ -83,7 +85,8 @@ final class TenantScan {
             WireReader.require(each.object().equals(new ObjectId(stored.attempt(), number)) && each.offset() == 0,
                     "its objects are not numbered in turn");
         }
-        fetched.addAll(buffer.fetchSome(objects, stored.objects().subList(object, stored.objects().size())));
+        fetched.addAll(buffer.fetchSome(objects, stored.objects().subList(object, stored.objects().size()),
+                stored.owners().size()));
     }
 
     private void readSome(VolumeBuffer.Fetched bytes) {
@@ -92,12 +95,13 @@ final class TenantScan {
         for (int work = 0; in.hasMore() && work < Volume.PIECE_BYTES; offset = in.position() - start) {
             work += object == 0
                     ? add(ChainPage.read(objects.cluster(), in), placeOfPage(bytes, in.position()))
-                    : add(BodyPage.read(bytes.array(), in), placeOfPage(bytes, in.position()));
+                    : add(BodyPage.read(bytes.array(), in), bytes.bodyPages().get(pages - pagesBefore));
         }
         if (!in.hasMore()) {
             fetched.remove();
             object++;
             offset = 0;
+            pagesBefore = pages;
         }
     }
 

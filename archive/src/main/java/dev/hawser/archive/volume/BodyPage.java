@@ -5,6 +5,11 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
@@ -12,7 +17,9 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Whole entries of one tenant. It is hashed and compressed by itself, so it can be fetched or removed without its neighbours. */
 public final class BodyPage implements PageReader.Decoded {
@@ -45,6 +52,26 @@ public final class BodyPage implements PageReader.Decoded {
             indexes[size] = link.number();
         }
         WireReader.require(size > 0, "a page has no entry");
+    }
+
+    /** Finds and hashes the pages of an object, and decodes none. */
+    public static List<PageRef> pagesOf(ObjectId id, byte[] array, int start, int length) {
+        List<PageRef> pages = new ArrayList<>();
+        for (WireReader in = new WireReader(ByteBuffer.wrap(array, start, length)); in.hasMore();) {
+            int from = in.position();
+            if (in.u8() != PLAIN) {
+                in.number(); // its size before compression
+            }
+            in.skipBytes();
+            pages.add(new PageRef(id, from - start, in.position() - from,
+                    PageRef.digest(array, from, in.position() - from)));
+        }
+        return pages;
+    }
+
+    /** An object of bodies is known by its pages' hashes, so that no byte is hashed twice. */
+    public static Hash digestOfObject(List<PageRef> pages) {
+        return Sha256.of(Domain.BODY_OBJECT.begin().list(pages, PageRef::write));
     }
 
     /** Takes the next page of an object, whose bytes it may go on using. */

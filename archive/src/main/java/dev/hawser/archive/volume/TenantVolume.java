@@ -216,7 +216,10 @@ public final class TenantVolume implements Volume {
 
     private PageRef endObject(ObjectId id) {
         int length = out.size() - objectStart;
-        unsent.add(new PageRef(id, 0, length, PageRef.digest(out.array(), objectStart, length)));
+        unsent.add(new PageRef(id, 0, length,
+                id.number() == 0
+                        ? PageRef.digest(out.array(), objectStart, length)
+                        : BodyPage.digestOfObject(BodyPage.pagesOf(id, out.array(), objectStart, length))));
         objectStart = out.size();
         return unsent.getLast();
     }

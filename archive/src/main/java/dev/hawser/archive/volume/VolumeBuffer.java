@@ -4,6 +4,8 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +16,8 @@ public final class VolumeBuffer {
     private static final int SPARE_BYTES = 1 << 20;
     private static final int FETCH_BYTES = 5 << 20;
 
-    public record Fetched(byte[] array, int start, int length) {}
+    /** An object that has been checked, and if it is one of bodies, its pages. */
+    public record Fetched(byte[] array, int start, int length, List<PageRef> bodyPages) {}
 
     /** For the objects that are uploaded together. */
     final WireWriter uploads = new WireWriter();
@@ -29,9 +32,11 @@ public final class VolumeBuffer {
     }
 
     /**
-     * Fetches the first few of these objects together, and checks them. They lie in {@link #room} until the next call.
+     * Fetches the first few of one base's objects together, and checks them. They lie in {@link #room} until the next call.
+    *
+    * @param bodyObjects how many the base has
      */
-    public List<Fetched> fetchSome(ShardObjects from, List<PageRef> objects) {
+    public List<Fetched> fetchSome(ShardObjects from, List<PageRef> objects, int bodyObjects) {
         List<ObjectStore.Part> parts = new ArrayList<>();
         int size = 0;
         for (PageRef object : objects) {
@@ -50,12 +55,21 @@ public final class VolumeBuffer {
         List<Fetched> fetched = new ArrayList<>();
         int start = 0;
         for (PageRef object : objects.subList(0, parts.size())) {
-            if (!object.isAt(lent, start)) {
+            try {
+                int number = object.object().number();
+                fetched.add(check(object, start, number >= 1 && number <= bodyObjects));
+            } catch (MalformedException e) {
                 throw StoreException.wrong(from.name(object.object()), "it has another hash");
             }
-            fetched.add(new Fetched(lent, start, object.length()));
             start += object.length();
         }
         return fetched;
+    }
+
+    private Fetched check(PageRef object, int start, boolean hasBodies) {
+        List<PageRef> pages = hasBodies ? BodyPage.pagesOf(object.object(), bytes, start, object.length()) : List.of();
+        WireReader.require(hasBodies ? BodyPage.digestOfObject(pages).equals(object.hash()) : object.isAt(bytes, start),
+                "another hash");
+        return new Fetched(bytes, start, object.length(), pages);
     }
 }

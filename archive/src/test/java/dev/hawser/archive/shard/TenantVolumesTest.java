@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.BodyPage;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
@@ -161,7 +162,10 @@ class TenantVolumesTest {
         ObjectId id = new ObjectId(1, 1);
         byte[] bodies = shard.memory.objects().compute(shard.objects.name(id), (_, bytes) -> change.apply(bytes));
         assertRefused(reason, new StoredVolume(1, honest.bytes(),
-                List.of(honest.objects().getFirst(), PageRef.of(id, bodies, 0, bodies.length)), honest.owners()));
+                List.of(honest.objects().getFirst(),
+                        new PageRef(id, 0, bodies.length,
+                                BodyPage.digestOfObject(BodyPage.pagesOf(id, bodies, 0, bodies.length)))),
+                honest.owners()));
     }
 
     private void assertRefused(String reason, StoredVolume volume) {

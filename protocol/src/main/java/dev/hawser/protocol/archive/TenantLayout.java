@@ -9,7 +9,8 @@ import java.util.List;
  * What a {@link Base} adds from level 4, where volumes are laid out by tenant.
  *
  * @param after the shard's last entry in a volume of the earlier layout, or 0
- * @param objects all that were written with the base, each as one page: the chain, the bodies, and then the tables
+ * @param objects all that were written with the base, each as one page: the chain, the bodies, and then the tables. The hash of
+ *     an object of bodies is that of the list of its pages.
  * @param owners for each object of bodies its tenant, or zero if several share it
  * @param merges those that are under way, the oldest first
  */

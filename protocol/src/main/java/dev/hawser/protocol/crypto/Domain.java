@@ -40,6 +40,7 @@ public enum Domain {
     LEVEL("hw2.level"),
     NAME_PART("hw2.name-part"),
     PAGE("hw2.page"),
+    BODY_OBJECT("hw4.body-object"),
     BASE("hw2.base"),
     ARCHIVED("hw2.archived"),
     NAMED_ORDER("hw2.named-order"),
