@@ -164,7 +164,8 @@ public final class EventJson {
     public EventJson event(StoredEvent stored, boolean withOrigin, Breaks breaks, @Nullable String cursor)
             throws IOException {
         json.writeStartObject();
-        fields(stored, withOrigin, breaks, cursor);
+        fields(stored, withOrigin, cursor);
+        payloads(stored.event(), breaks);
         json.writeEndObject();
         return this;
     }
@@ -172,14 +173,14 @@ public final class EventJson {
     /** Adds one of a feed's events, which also says whether its append ends with it. */
     public EventJson event(FeedBatch batch, int position, Breaks breaks, @Nullable String cursor) throws IOException {
         json.writeStartObject();
-        fields(batch.events().get(position), true, breaks, cursor);
+        fields(batch.events().get(position), true, cursor);
         json.writeBooleanField("ends_append", batch.endsAppend(position));
+        payloads(batch.events().get(position).event(), breaks);
         json.writeEndObject();
         return this;
     }
 
-    private void fields(StoredEvent stored, boolean withOrigin, Breaks breaks, @Nullable String cursor)
-            throws IOException {
+    private void fields(StoredEvent stored, boolean withOrigin, @Nullable String cursor) throws IOException {
         Event event = stored.event();
         if (cursor != null) {
             json.writeStringField("cursor", cursor);
@@ -194,6 +195,9 @@ public final class EventJson {
         String time = Instant.ofEpochMilli(stored.timeMillis()).toString();
         json.writeStringField("time", time);
         json.writeStringField("occurred_at", event.occurredAt() == null ? time : event.occurredAt().toString());
+    }
+
+    private void payloads(Event event, Breaks breaks) throws IOException {
         // That either is JSON is only the writer's claim: nodes do not parse what comes to the client port.
         payload("data", event.data(), event.json() && JsonText.problem(event.data()) == null, breaks);
         if (event.hasMetadata()) {
