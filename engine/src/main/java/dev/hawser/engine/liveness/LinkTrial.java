@@ -62,8 +62,9 @@ final class LinkTrial {
         slowSamples += slow ? 1 : 0;
     }
 
+    /** Where every member is needed, all commits wait for acks that queue behind the padding. */
     boolean hasFailed() {
-        return slowSamples > SLOW_SAMPLES_ALLOWED;
+        return slowSamples > (partners.areAllNeeded() ? 0 : SLOW_SAMPLES_ALLOWED);
     }
 
     boolean isOver() {
