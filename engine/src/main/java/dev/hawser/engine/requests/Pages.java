@@ -148,10 +148,12 @@ public final class Pages {
             if (!entry.tenantId().equals(tenant.id()) || section < 0) {
                 throw new DamagedException(shard, 0);
             }
-            for (; entry.has(section, version) && events.size() < read.limit(); version += step) {
+            while (section >= 0 && events.size() < read.limit()) {
                 events.add(entry.stored(section, version));
                 bytes += 64 + events.getLast().event().size();
                 memory += Footprint.of(events.getLast());
+                version += step;
+                section = entry.has(section, version) ? section : entry.sectionOf(read.stream(), version);
             }
             if (!pending.mayKeep(memory)) {
                 return pending.outOfMemory();
