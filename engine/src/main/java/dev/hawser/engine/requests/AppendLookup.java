@@ -24,16 +24,27 @@ record AppendLookup(long committed, long version, boolean repeats) {
         long known = earlier == null ? 0 : earlier.committed;
         long version = Math.max(earlier == null ? 0 : earlier.version,
                 history.versionAfter(shard.id, unsequenced.streamKey(), known));
-        // Ids are each stream's own, so a stream without events has none.
-        boolean repeats = (earlier != null && earlier.repeats)
-                || (version > 0 && history.holdsAnyOf(shard.id, unsequenced, known));
-        return new AppendLookup(committed, version, repeats);
+        return new AppendLookup(committed, version,
+                (earlier != null && earlier.repeats) || repeats(history, shard, unsequenced, version, known));
     }
 
-    /** From any thread. Damage, and what needs the disk or the archive, are left for the loop to find. */
-    static @Nullable AppendLookup ahead(History history, HostedShard shard, UnsequencedAppend unsequenced) {
+    /** Ids are each stream's own, so a stream without events has none. */
+    private static boolean repeats(History history, HostedShard shard, UnsequencedAppend unsequenced, long version, long cleared) {
+        return version > 0 && history.holdsAnyOf(shard.id, unsequenced, cleared);
+    }
+
+    /**
+     * From any thread. Damage, and what needs the disk or the archive, are left for the loop to find.
+     *
+     * @param ofStream a lookup of other events of the same stream, whose version need not be sought again
+     */
+    static @Nullable AppendLookup ahead(History history, HostedShard shard, UnsequencedAppend unsequenced,
+            @Nullable AppendLookup ofStream) {
         try {
-            return of(history, shard, unsequenced, null);
+            return ofStream == null
+                    ? of(history, shard, unsequenced, null)
+                    : new AppendLookup(ofStream.committed, ofStream.version,
+                            repeats(history, shard, unsequenced, ofStream.version, 0));
         } catch (DamagedException | NeedsArchiveException | NotInMemoryException e) {
             return null;
         }

@@ -328,7 +328,7 @@ public final class Appends implements HostedShard.Listener {
         }
         append.stored = overlap.prefix();
         append.unsequenced = rest;
-        append.lookup = AppendLookup.ahead(set.histories.local, shard, rest);
+        append.lookup = AppendLookup.ahead(set.histories.local, shard, rest, null);
         loop.post(() -> submit(append));
         return null;
     }

@@ -56,23 +56,23 @@ public final class DirectoryFreshness {
     }
 
     /** Whether a majority of this shard's members has lately been no further on than the copy. From any thread. */
-    boolean isVouchedFor(int shard) {
-        return loop.platform.nanos() - shardsTrustedUntil.get(shard) <= 0;
+    boolean isVouchedFor(int shard, long now) {
+        return now - shardsTrustedUntil.get(shard) <= 0;
     }
 
     /** Whether the majority of any of this node's shards has. Without that it shows nothing of any tenant. */
-    boolean isVouchedFor() {
-        return loop.platform.nanos() - vouchedUntil <= 0;
+    boolean isVouchedFor(long now) {
+        return now - vouchedUntil <= 0;
     }
 
     /** Whether a revocation that has returned can have missed this node only together with a majority. From any thread. */
-    boolean isInTouch() {
-        return loop.platform.nanos() - trustedUntil <= 0;
+    boolean isInTouch(long now) {
+        return now - trustedUntil <= 0;
     }
 
     /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
     @Nullable
-    String trouble() {
+    String trouble(long now) {
         if (retired) {
             return "this node's key is retired; it has been removed, or needs `hawser keys enrol`";
         }
@@ -89,7 +89,7 @@ public final class DirectoryFreshness {
         if (!shards.anyRecovered() && starting != null) {
             return starting;
         }
-        return isInTouch() ? null : cutOff;
+        return isInTouch(now) ? null : cutOff;
     }
 
     /** From any thread. */

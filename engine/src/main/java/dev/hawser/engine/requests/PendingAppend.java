@@ -32,6 +32,8 @@ final class PendingAppend extends PendingWrite {
     PendingAppend follows;
     /** In a batch, whether it is to be decided in the turn of its pack. For the loop alone. */
     boolean isDueWithPack;
+    /** In a batch, what was looked up ahead for the previous append to the same stream. */
+    private @Nullable AppendLookup ofStream;
     private long lastVersion;
     private int written;
 
@@ -52,7 +54,10 @@ final class PendingAppend extends PendingWrite {
 
     @Override
     void lookAhead(History history, HostedShard shard) {
-        lookup = AppendLookup.ahead(history, shard, unsequenced);
+        lookup = AppendLookup.ahead(history, shard, unsequenced, ofStream);
+        if (next != null) {
+            next.ofStream = lookup;
+        }
     }
 
     @Override

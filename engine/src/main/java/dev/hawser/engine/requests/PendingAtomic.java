@@ -72,7 +72,7 @@ final class PendingAtomic extends PendingWrite {
 
     @Override
     void lookAhead(History history, HostedShard shard) {
-        parts.forEach(part -> part.lookup = AppendLookup.ahead(history, shard, part.events));
+        parts.forEach(part -> part.lookup = AppendLookup.ahead(history, shard, part.events, null));
     }
 
     @Override

@@ -39,7 +39,7 @@ abstract sealed class PendingWrite extends Pending implements Runnable, FairQueu
         tenant = admitted.payer();
         owner = admitted.owner();
         this.bytes = bytes;
-        deadline = admitted.arrivedAt() + loop.timeouts.request();
+        deadline = admitted.permit().checkedAt() + loop.timeouts.request();
     }
 
     /** One of the node's own. */

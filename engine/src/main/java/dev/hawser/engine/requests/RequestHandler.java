@@ -98,15 +98,15 @@ public final class RequestHandler {
     }
 
     public boolean isCurrent() {
-        return freshness.trouble() == null;
+        return freshness.trouble(loop.platform.nanos()) == null;
     }
 
     public boolean mayHonourKeys() {
-        return freshness.isInTouch();
+        return freshness.isInTouch(loop.platform.nanos());
     }
 
     public boolean mayShowTenants() {
-        return isCurrent() && freshness.isVouchedFor();
+        return isCurrent() && freshness.isVouchedFor(loop.platform.nanos());
     }
 
     public void handle(Request request, Reservation reservation, Consumer<Reply> client) {
@@ -142,7 +142,8 @@ public final class RequestHandler {
     }
 
     private void handle(Request request, Reservation reservation, Sync sync, Consumer<Reply> reply) {
-        String trouble = freshness.trouble();
+        long now = loop.platform.nanos();
+        String trouble = freshness.trouble(now);
         if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
             reply.accept(answerKeyless(request, trouble));
             return;
@@ -173,7 +174,7 @@ public final class RequestHandler {
         Tenant tenant = name == null ? null : directory.tenant(name);
         if (!allows(credential, request)) {
             reply.accept(FORBIDDEN);
-        } else if (name != null && !freshness.isVouchedFor()
+        } else if (name != null && !freshness.isVouchedFor(now)
                 && (credential.allTenants() || request instanceof Request.Locate)) {
             // On one peer's word the key may be a revoked one, so it is not told which tenants exist. A key that
             // names its tenants learns nothing from being sent on to their shards.
@@ -187,7 +188,7 @@ public final class RequestHandler {
                 && (request instanceof Request.Atomic || request instanceof Request.Batch)) {
             retryAfterDirectorySync(request, reservation, version, sync, ONE_STREAM_ONLY, reply);
         } else {
-            Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version),
+            Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version, now),
                     reply);
             if (immediate != null) {
                 reply.accept(immediate);
@@ -282,7 +283,7 @@ public final class RequestHandler {
         if (elsewhere != null) {
             return elsewhere;
         }
-        if (!freshness.isVouchedFor(id)) {
+        if (!freshness.isVouchedFor(id, permit.checkedAt())) {
             loop.post(() -> reply.accept(shard.refusal()));
             return null;
         }
@@ -290,10 +291,9 @@ public final class RequestHandler {
             return DISK_STUCK;
         }
         long bytes = Footprint.of(write);
-        Admitted admitted = new Admitted(Appends.of(shard), tenant, Payer.tenant(tenant.name()), permit,
-                loop.platform.nanos());
+        Admitted admitted = new Admitted(Appends.of(shard), tenant, Payer.tenant(tenant.name()), permit);
         Reply.Failure refusal = admission.admit(admitted.payer(), admitted.appends().proposer, reservation, bytes,
-                admitted.arrivedAt());
+                permit.checkedAt());
         if (refusal != null) {
             return refusal;
         }
@@ -366,7 +366,7 @@ public final class RequestHandler {
         if (shard == null) {
             return shards.misrouted(id);
         }
-        if (freshness.isVouchedFor(id)) {
+        if (freshness.isVouchedFor(id, loop.platform.nanos())) {
             start.accept(shard);
         } else {
             loop.post(() -> pending.answer(shard.refusal()));

@@ -9,7 +9,8 @@ import java.util.random.RandomGenerator;
 /** Unpredictable numbers for one thread, drawn in bulk, since every append takes a salt. */
 public final class BufferedRandom implements RandomGenerator {
     private static final ThreadLocal<BufferedRandom> LOCAL = ThreadLocal.withInitial(BufferedRandom::new);
-    private static final int BYTES = 1024;
+    /** Most of what a draw costs does not depend on its size. */
+    private static final int BYTES = 8192;
 
     private final ByteBuffer drawn = ByteBuffer.allocate(BYTES).position(BYTES);
     private final SecureRandom source;
