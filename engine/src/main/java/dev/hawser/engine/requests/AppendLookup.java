@@ -29,7 +29,8 @@ record AppendLookup(long committed, long version, boolean repeats) {
     }
 
     /** Ids are each stream's own, so a stream without events has none. */
-    private static boolean repeats(History history, HostedShard shard, UnsequencedAppend unsequenced, long version, long cleared) {
+    private static boolean repeats(History history, HostedShard shard, UnsequencedAppend unsequenced, long version,
+            long cleared) {
         return version > 0 && history.holdsAnyOf(shard.id, unsequenced, cleared);
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch on its way through the leader. Each stream's appends form a chain, in which one starts only when the one before
  * it has a place in the log. Neighbouring small appends take one turn in the queue, and those that are accepted in it share
- * an entry. See journal/batch-call.md and journal/leader-path.md.
+ * an entry. See journal/leader-path.md.
  */
 final class PendingBatch {
     /** A read checks a whole entry to serve one append of it. The least weight of an append keeps a pack within 100 sections. */

@@ -8,6 +8,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Sections;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -62,9 +63,9 @@ final class ExactlyOnce extends Check {
             History.Fact first = committed.put(key(event), fact);
             require(first == null, () -> fact + " repeats " + first);
         }
-        for (EventBatch eventBatch : Transfers.isTransfer(fact.entry)
-                ? List.<EventBatch>of()
-                : fact.entry.body().sections()) {
+        boolean isAtomic = Transfers.isTransfer(fact.entry)
+                || (fact.entry.body() instanceof Sections all && all.atomic());
+        for (EventBatch eventBatch : isAtomic ? List.<EventBatch>of() : fact.entry.body().sections()) {
             UnsequencedAppend unsequenced = eventBatch.unsequenced();
             require(fact.entry.shard() == DIRECTORY || byLastEvent
                     .getOrDefault(unsequenced.events().getLast(), List.of())
