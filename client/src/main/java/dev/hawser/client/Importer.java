@@ -5,9 +5,11 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StreamAppend;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Appends many events, each stream's in the order given, as fast as the cluster takes them. For one thread.
  *
  * <p>It keeps no state of its own: the events' ids make it safe to give the same events again, from the start. A stream
- * has one append under way at a time, which takes all of its events that have gathered.
+ * has one append under way at a time, which takes all of its events that have gathered. Small appends share batches.
  */
 public final class Importer {
     /** An event that cannot be stored. All that were added before it are; none of its stream that came after it is. */
@@ -57,12 +59,17 @@ public final class Importer {
     private static final int APPEND_OVERHEAD_BYTES = 2 << 10;
     private static final long PAUSE_MILLIS = 100;
     private static final int SHRINK = 8;
+    /** A tenant's appends of at most this weight, and so of few events, share batches that keep to an append's limits. */
+    private static final int SMALL_BYTES = 6 << 10;
+    private static final int BATCH_APPENDS = 60;
 
     private record Numbered(long number, Event event) {}
 
     private record Name(String tenant, String stream) {}
 
-    private record Answer(Lane lane, int events, long bytes, Reply reply) {}
+    private record Sent(Lane lane, List<Event> events, long bytes) {}
+
+    private record Answer(List<Sent> appends, Reply reply) {}
 
     /** One stream's events that are not known to be stored. It is either ready, or has an append under way. */
     private static final class Lane {
@@ -85,6 +92,9 @@ public final class Importer {
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private final LinkWindow window = new LinkWindow();
     private Runnable onProgress = () -> {};
+    /** Off once a batch has failed as a whole before any has been answered, as it does below level 4. */
+    private boolean batches = true;
+    private boolean batchAnswered;
     private long bufferedBytes;
     private long sentBytes;
     private long written;
@@ -199,21 +209,41 @@ public final class Importer {
     }
 
     private void send() {
+        Map<String, List<Sent>> small = new HashMap<>();
         while (sentBytes < room() && !ready.isEmpty()) {
             Lane lane = ready.remove();
             List<Event> events = nextAppend(lane);
             if (!events.isEmpty()) {
                 long bytes = APPEND_OVERHEAD_BYTES + events.stream().mapToLong(Importer::weight).sum();
                 sentBytes += bytes;
-                long sentAt = System.nanoTime();
-                sender.accept(new Request.Append(key, lane.name.tenant, lane.name.stream,
-                        Request.Append.ANY_VERSION, events),
-                        reply -> {
-                            window.ended(sentAt, reply instanceof Reply.Appended);
-                            deliver(new Answer(lane, events.size(), bytes, reply));
-                        });
+                Sent append = new Sent(lane, events, bytes);
+                if (batches && bytes <= SMALL_BYTES) {
+                    gather(append, small);
+                } else {
+                    send(List.of(append));
+                }
             }
         }
+        small.values().forEach(this::send);
+    }
+
+    private void gather(Sent append, Map<String, List<Sent>> byTenant) {
+        List<Sent> batch = byTenant.computeIfAbsent(append.lane.name.tenant, tenant -> new ArrayList<>());
+        batch.add(append);
+        if (batch.size() == BATCH_APPENDS) {
+            byTenant.remove(append.lane.name.tenant);
+            send(batch);
+        }
+    }
+
+    private void send(List<Sent> appends) {
+        Request.Batch batch = new Request.Batch(key, appends.get(0).lane.name.tenant,
+                appends.stream().map(append -> new StreamAppend(append.lane.name.stream, append.events)).toList());
+        long sentAt = System.nanoTime();
+        sender.accept(appends.size() == 1 ? batch.item(0) : batch, reply -> {
+            window.ended(sentAt, !(reply instanceof Reply.Failure));
+            deliver(new Answer(appends, reply));
+        });
     }
 
     /** From 96 KiB up. The questions that renew a lease queue behind it, so a slow link must carry it in seconds. */
@@ -223,7 +253,8 @@ public final class Importer {
 
     /** A setback keeps its place among what is sent for a while, which slows the import down. */
     private void deliver(Answer answer) {
-        if (answer.reply instanceof Reply.Failure failure && failure.code().isPassing()) {
+        if (resultsOf(answer).stream()
+                .anyMatch(result -> result instanceof Reply.Failure failure && failure.code().isPassing())) {
             CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS).execute(() -> answers.add(answer));
         } else {
             answers.add(answer);
@@ -245,18 +276,38 @@ public final class Importer {
         return events;
     }
 
+    private static List<Reply> resultsOf(Answer answer) {
+        return answer.reply instanceof Reply.Batch batch
+                ? batch.results()
+                : Collections.nCopies(answer.appends.size(), answer.reply);
+    }
+
     private void take(Answer answer) {
-        Lane lane = answer.lane;
-        sentBytes -= answer.bytes;
-        if (answer.reply instanceof Reply.Failure failure) {
-            onFailure(lane, answer.events, failure);
+        batchAnswered |= answer.reply instanceof Reply.Batch;
+        boolean tryAlone = answer.appends.size() > 1 && !batchAnswered;
+        batches &= !tryAlone;
+        List<Reply> results = resultsOf(answer);
+        for (int i = 0; i < results.size(); i++) {
+            Sent append = answer.appends.get(i);
+            sentBytes -= append.bytes;
+            if (tryAlone) {
+                ready.add(append.lane);
+            } else {
+                take(append.lane, append.events.size(), results.get(i));
+            }
+        }
+    }
+
+    private void take(Lane lane, int events, Reply result) {
+        if (result instanceof Reply.Failure failure) {
+            onFailure(lane, events, failure);
         } else {
-            for (int i = 0; i < answer.events; i++) {
+            for (int i = 0; i < events; i++) {
                 bufferedBytes -= weight(lane.waiting.remove().event);
             }
-            int added = ((Reply.Appended) answer.reply).written();
+            int added = ((Reply.Appended) result).written();
             written += added;
-            skipped += answer.events - added;
+            skipped += events - added;
             lane.mostEvents = Math.min(Limits.APPEND_EVENTS, 2 * lane.mostEvents);
             stuckNanos = OptionalLong.empty();
             onProgress.run();

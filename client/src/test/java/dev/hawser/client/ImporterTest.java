@@ -10,6 +10,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ImporterTest {
@@ -40,6 +42,26 @@ class ImporterTest {
         add(importer, 1000, 1);
         importer.finish();
         assertEquals(List.of(1000, 125, 15, 30, 60, 120, 240, 480, 55), sent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void smallAppendsShareBatchesIfTheClusterTakesThem(boolean takesBatches) throws InterruptedException {
+        Importer importer = new Importer((request, onReply) -> {
+            int appends = ((Request.Write) request).appends().size();
+            sent.add(appends);
+            onReply.accept(appends == 1
+                    ? stored(1)
+                    : takesBatches
+                            ? new Reply.Batch(Collections.nCopies(appends, stored(1)))
+                            : Reply.Failure.of(ErrorCode.BAD_REQUEST, "needs level 4"));
+        }, "key", Duration.ZERO);
+        for (int stream = 1; stream <= 3; stream++) {
+            importer.add(stream, "t", "s" + stream, Event.json("e", "", "1"));
+        }
+        importer.finish();
+        assertEquals(takesBatches ? List.of(3) : List.of(3, 1, 1, 1), sent);
+        assertEquals(3, importer.written());
     }
 
     @Test
