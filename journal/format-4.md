@@ -157,4 +157,5 @@ position. So index files and each base get a table with a row for each tenant: i
 | Requests and replies | 16; 17; 18; 19; 20; 21; 22 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure; a tenant's usage |
 | Log records | after `BASE` | `BLOCK`, `CLOCK` |
 
-A client of level 3 cannot decode `flags` above 1. So the old kinds of read and feed give events without their time, and a new client asks for it.
+A client of level 3 cannot decode `flags` above 1. So a page writes its events without their times, and lists those in a last field, which old clients ignore.
+We had planned that a new client would ask for times. But an old node refuses any request that it does not know, so every read during an upgrade would have needed a second try.

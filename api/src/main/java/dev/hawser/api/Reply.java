@@ -317,6 +317,9 @@ public sealed interface Reply {
      */
     record Failure(ErrorCode code, String message, int tryNode, long version,
             List<StreamHead> conflicts) implements Reply {
+        /** Clients know it by these words. They try the other nodes, which in the middle of an upgrade may be newer. */
+        public static final Failure UNKNOWN_REQUEST = of(ErrorCode.UNAVAILABLE,
+                "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
         public static final Failure SKIPPED = of(ErrorCode.SKIPPED,
                 "not written, because an earlier append to its stream in this batch did not succeed");
 

@@ -367,7 +367,9 @@ final class Router implements NodeChannel.Observer {
             return;
         }
         boolean worthRetrying = switch (failure.code()) {
-            case MISROUTED, UNAVAILABLE, BEHIND -> true;
+            case MISROUTED, BEHIND -> true;
+            case UNAVAILABLE -> !failure.equals(Reply.Failure.UNKNOWN_REQUEST)
+                    || refusals(channel, call) < routingTable.candidates(call).size();
             case OUTCOME_UNKNOWN -> call.repeatable();
             default -> needsAnotherOpinion(channel, call);
         };
@@ -406,9 +408,14 @@ final class Router implements NodeChannel.Observer {
         if (!(call.request instanceof Request.Locate)) {
             return false;
         }
-        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(channel.node())).distinct().toList();
         int enough = Math.max(2, Shards.majority(routingTable.directoryMembers().size()));
-        return call.refusedBy.size() < Math.min(enough, routingTable.candidates(call).size());
+        return refusals(channel, call) < Math.min(enough, routingTable.candidates(call).size());
+    }
+
+    /** Counts the channel's node among those that have refused the call. */
+    private static int refusals(NodeChannel channel, PendingCall call) {
+        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(channel.node())).distinct().toList();
+        return call.refusedBy.size();
     }
 
     private void moveOn(PendingCall call, int from, int hint) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,13 @@ class BatchOutcomeTest extends ClientFixture {
         return result instanceof Reply.Appended appended
                 ? appended.duplicate() ? "duplicate" : "new"
                 : ((Reply.Failure) result).code().code();
+    }
+
+    @Test
+    void itFailsOnceEveryMemberIsTooOldForIt() {
+        cluster.script = (node, request) -> request instanceof Request.Batch ? Reply.Failure.UNKNOWN_REQUEST : null;
+        assertEquals(Reply.Failure.UNKNOWN_REQUEST, client
+                .send(new Request.Batch(MockCluster.KEY, "t", List.of(new StreamAppend("s", event("a"))))).join());
     }
 
     /** The first two appends share a stream. One word alone is a failure of the whole attempt. */

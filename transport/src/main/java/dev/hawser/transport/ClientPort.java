@@ -48,9 +48,6 @@ public final class ClientPort {
     private static final long RENEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Reply RENEW = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node has a new key; connect again");
-    /** The client tries the other nodes, which in the middle of an upgrade may know the request. */
-    private static final Reply UNKNOWN_REQUEST = Reply.Failure.of(ErrorCode.UNAVAILABLE,
-            "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
     private static final Reply.Failure WRONG_VERSION = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "this client is too old for the cluster, which no longer speaks its protocol; upgrade the client");
 
@@ -221,7 +218,7 @@ public final class ClientPort {
                 }
                 Request request = Envelopes.readRequest(in);
                 if (request == null) {
-                    refuseUnread(id, UNKNOWN_REQUEST);
+                    refuseUnread(id, Reply.Failure.UNKNOWN_REQUEST);
                 } else {
                     admit(id, request);
                 }

@@ -15,6 +15,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Shape;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,23 @@ class AtomicAppendsTest {
             s.operator.raiseLevel();
             s.settle();
             assertInstanceOf(Reply.Atomic.class, s.ask(s.a, transfer(s.key, "t")));
+        });
+    }
+
+    @Test
+    void soAreABatchAndAnEventsOwnTime() {
+        Stage.playAtLevel(Build.THIRD_LEVEL, Shape.plain(5, 5, 1), s -> {
+            Event event = Event.json("e", "", "1");
+            List<Request> requests = List.of(
+                    new Request.Batch(s.key, Stage.TENANT, List.of(new StreamAppend("a", List.of(event)))),
+                    new Request.Append(s.key, Stage.TENANT, "b", 0, List.of(event.withOccurredAt(Instant.EPOCH))));
+            requests.forEach(request -> assertTrue(Stage.assertRefused(s.ask(s.a, request), ErrorCode.BAD_REQUEST)
+                    .message().contains("needs level 4")));
+
+            s.operator.raiseLevel();
+            s.settle();
+            assertTrue(assertInstanceOf(Reply.Batch.class, s.ask(s.a, requests.getFirst())).succeeded());
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, requests.getLast()));
         });
     }
 
