@@ -199,8 +199,9 @@ class SameEventsTest {
         Event same = Event.json("a", "", "{\"n\": 1}");
         for (Way way : WAYS.values()) {
             assertEquals(DUPLICATE, way.append("java", "retried", same));
+            assertEquals(DUPLICATE, way.append("java", "retried", Event.json("a", "", "{\"n\":1}")));
             assertEquals("the stream already has the id 'a' with other content",
-                    way.append("java", "retried", Event.json("a", "", "{\"n\":1}")));
+                    way.append("java", "retried", Event.json("a", "", "{\"n \": 1}")));
         }
         assertEquals(1, client.append("java", "retried", 0, List.of(same, Event.json("b", "", "2"))).written());
         HttpResponse<String> more = post("java", "retried",
