@@ -23,7 +23,7 @@ whether a request has left, and must be able to drop a handshake that a frozen n
 would repeat the leases and proofs of the Java client in a second language.
 
 **The target of 20,000 events a second is missed for single-event appends to many streams.** The nodes took 150 to 200 µs for each, and even the sender that
-does nothing stays below the target on these cores. It needs a request that carries several streams. `Appends` is the one place that would use it.
+does nothing stays below the target on these cores. It needed a request that carries several streams, and [the batch call](batch-call.md) has since met it on eight cores.
 
 | Change | Gain by itself |
 |---|---|
