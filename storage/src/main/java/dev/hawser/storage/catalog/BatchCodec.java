@@ -66,7 +66,7 @@ public final class BatchCodec {
         return offsets;
     }
 
-    /** Begins a record of one entry in {@code out}. A seal must follow. */
+    /** Begins a record of one entry in {@code out}. A seal or reference must follow. */
     public static void begin(Block block, int entry, WireWriter out) {
         LogRecord.begin(out).number(1).raw(block.bytes(), block.start(entry), block.end(entry) - block.start(entry));
     }
@@ -82,10 +82,8 @@ public final class BatchCodec {
         seal.signer().write(out.number(seal.turns()).list(seal.path(), Hash::write).raw(seal.signature()));
     }
 
-    /** Makes the record of an entry whose block's seal is at this address. */
-    public static void encode(Block block, int entry, long sealAddress, LogRecord.Parts record) {
-        record.begin().number(1);
-        record.middle(block.bytes(), block.start(entry), block.end(entry)).i64(sealAddress << LEAF_BITS | entry);
+    public static void writeReference(long sealAddress, int leaf, WireWriter out) {
+        out.i64(sealAddress << LEAF_BITS | leaf);
     }
 
     public static long sealAddress(LogRecord record) {

@@ -41,30 +41,15 @@ final class GroupQueue {
     /** Returns the record's address. */
     synchronized long append(WireWriter record, int shareableBytes, LogRecord.Kind kind, int shard,
             int incarnation, long number) {
-        long address = addressFor(record.size());
-        LogRecord.finish(record, address, kind, shard, incarnation, number);
-        int bytes = sharedEnd.shorten(record, shareableBytes, address, openedAt);
-        buffer.put(address, record.array(), 0, bytes, synced);
-        moveTail(address + bytes);
-        return address;
-    }
-
-    synchronized long append(LogRecord.Parts record, int shard, int incarnation, long committed) {
-        long address = addressFor(record.size());
-        LogRecord.finish(record, address, shard, incarnation, committed);
-        int gapAt = record.gapAt;
-        buffer.put(address, record.ends.array(), 0, gapAt, synced);
-        buffer.put(address + gapAt, record.middle, record.from, record.length, synced);
-        buffer.put(address + gapAt + record.length, record.ends.array(), gapAt, record.ends.size() - gapAt, synced);
-        moveTail(address + record.size());
-        return address;
-    }
-
-    private long addressFor(int recordBytes) {
-        if (tail + recordBytes - openedAt > groupBytes) {
+        if (tail + record.size() - openedAt > groupBytes) {
             closeGroup();
         }
-        return tail == openedAt ? tail + Group.HEADER_BYTES : tail;
+        long address = tail == openedAt ? tail + Group.HEADER_BYTES : tail;
+        LogRecord.finish(record, address, kind, shard, incarnation, number);
+        int bytes = sharedEnd.shorten(record, shareableBytes, address, openedAt);
+        buffer.put(address, record.array(), bytes, synced);
+        moveTail(address + bytes);
+        return address;
     }
 
     private void moveTail(long address) {
@@ -76,8 +61,8 @@ final class GroupQueue {
     synchronized long closeGroup() {
         if (tail > openedAt) {
             long end = Group.roundUp(tail, zeros.length);
-            buffer.put(tail, zeros, 0, (int) (end - tail), synced);
-            buffer.put(openedAt, Group.header(identity, openedAt, (int) (tail - openedAt)), 0, Group.HEADER_BYTES,
+            buffer.put(tail, zeros, (int) (end - tail), synced);
+            buffer.put(openedAt, Group.header(identity, openedAt, (int) (tail - openedAt)), Group.HEADER_BYTES,
                     synced);
             closed.add(new Group(openedAt, end));
             openedAt = end;

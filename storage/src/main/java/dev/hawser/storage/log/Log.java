@@ -66,11 +66,6 @@ public final class Log {
         return queue.appendRun(record, sealBytes, shard, incarnation, committed);
     }
 
-    /** Adds the record of a block's entry, and returns its address. */
-    public long append(LogRecord.Parts record, int shard, int incarnation, long committed) {
-        return queue.append(record, shard, incarnation, committed);
-    }
-
     /** Runs several appends under one lock. Each lock would wait until the record before had reached memory. */
     public void together(Runnable appends) {
         synchronized (queue) {

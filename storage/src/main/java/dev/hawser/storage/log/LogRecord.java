@@ -7,7 +7,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,34 +49,6 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         }
     }
 
-    /** An {@link Kind#ENTRY} in the making, whose entry stays in its block until it is copied to the log. For use again and again. */
-    public static final class Parts {
-        final WireWriter ends = new WireWriter();
-        final CRC32C crc = new CRC32C();
-        byte[] middle = {};
-        int gapAt;
-        int from;
-        int length;
-
-        /** Empties it, and returns where to write what comes before the middle. */
-        public WireWriter begin() {
-            return LogRecord.begin(ends);
-        }
-
-        /** Returns where to write what comes after. */
-        public WireWriter middle(byte[] bytes, int start, int end) {
-            gapAt = ends.size();
-            middle = bytes;
-            from = start;
-            length = end - start;
-            return ends;
-        }
-
-        public int size() {
-            return ends.size() + length;
-        }
-    }
-
     /** What follows the header. */
     public ByteBuffer body() {
         return bytes.slice(HEADER_BYTES, length() - HEADER_BYTES);
@@ -108,27 +79,11 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
     /** Fills in the header of a record made with {@link #begin}. */
     public static void finish(WireWriter out, long address, Kind kind, int shard, int incarnation, long number) {
         byte[] bytes = out.array();
-        describe(bytes, out.size(), kind, shard, incarnation, number);
+        declare(bytes, out.size(), kind.ordinal());
+        INTS.set(bytes, 12, shard);
+        INTS.set(bytes, 16, incarnation);
+        LONGS.set(bytes, 20, number);
         INTS.set(bytes, 0, check(address, Checksums.crc(bytes, 4, out.size())));
-    }
-
-    /** The same for a record whose middle is elsewhere. */
-    static void finish(Parts record, long address, int shard, int incarnation, long number) {
-        byte[] ends = record.ends.array();
-        describe(ends, record.size(), Kind.ENTRY, shard, incarnation, number);
-        CRC32C crc = record.crc;
-        crc.reset();
-        crc.update(ends, 4, record.gapAt - 4);
-        crc.update(record.middle, record.from, record.length);
-        crc.update(ends, record.gapAt, record.ends.size() - record.gapAt);
-        INTS.set(ends, 0, check(address, (int) crc.getValue()));
-    }
-
-    private static void describe(byte[] header, int length, Kind kind, int shard, int incarnation, long number) {
-        declare(header, length, kind.ordinal());
-        INTS.set(header, 12, shard);
-        INTS.set(header, 16, incarnation);
-        LONGS.set(header, 20, number);
     }
 
     static void declare(byte[] header, int length, int kindByte) {

@@ -35,12 +35,12 @@ final class TailBuffer {
     }
 
     /** One thread at a time, and never skipping a chunk. Chunks wholly below {@code synced} may be used again. */
-    void put(long address, byte[] bytes, int from, int length, long synced) {
+    void put(long address, byte[] bytes, int length, long synced) {
         for (int done = 0; done < length;) {
             ByteBuffer chunk = chunkToWrite((address + done) / chunkBytes, synced);
             int offset = offset(address + done);
             int piece = Math.min(length - done, chunkBytes - offset);
-            chunk.put(offset, bytes, from + done, piece);
+            chunk.put(offset, bytes, done, piece);
             done += piece;
         }
     }

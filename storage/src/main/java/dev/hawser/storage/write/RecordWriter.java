@@ -41,7 +41,6 @@ public final class RecordWriter {
     private final StoreSettings settings;
     private final Indexing indexing = new Indexing();
     private final Summaries summaries = new Summaries();
-    private final LogRecord.Parts parts = new LogRecord.Parts();
     /** Of the records of a block's entries. */
     private final long[] addresses = new long[Block.MAX_ENTRIES];
     private final int[] lengths = new int[Block.MAX_ENTRIES];
@@ -123,9 +122,10 @@ public final class RecordWriter {
             lengths[entry] = place.bytes();
         } else {
             storeOnce(seal);
-            BatchCodec.encode(block, entry, sealAddress, parts);
-            addresses[entry] = log.append(parts, replica.shard, replica.incarnation, replica.loggedCommit);
-            lengths[entry] = parts.size();
+            BatchCodec.begin(block, entry, scratch);
+            BatchCodec.writeReference(sealAddress, entry, scratch);
+            addresses[entry] = append(LogRecord.Kind.ENTRY, replica, replica.loggedCommit);
+            lengths[entry] = scratch.size();
         }
     }
 
