@@ -59,12 +59,9 @@ public final class RestoreAudit {
         check(restored, List.of(ANY_NODE), Set.of(ErrorCode.LOST_IN_RESTORE));
     }
 
-    /**
-     * A cluster that was put back does not know of its loss, so it takes itself to be behind a token past its end. A client
-     * would ask again until its deadline, so each node is asked once.
-     */
+    /** The recovery has named a new history, so every node must know that the token is lost. */
     public void checkPutBack(HawserClient putBack, List<Integer> nodes) throws IOException, InterruptedException {
-        check(putBack, nodes, Set.of(ErrorCode.BAD_TOKEN, ErrorCode.BEHIND));
+        check(putBack, nodes, Set.of(ErrorCode.LOST_IN_RESTORE));
     }
 
     private void check(HawserClient client, List<Integer> nodes, Set<ErrorCode> refusals)
