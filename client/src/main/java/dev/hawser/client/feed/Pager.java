@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -7,6 +8,8 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Fills one page from a feed's shards, a few at a time and in turn, each with an equal share of the room left.
  *
  * <p>Going round a wide feed is dear, and most of its shards are often idle. So idle shards are passed many at a time,
- * by asking only whether they have events, and a busy one keeps its turn for longer the wider the feed is.
+ * by asking only whether they have events, and a busy one keeps its turn for longer the wider the feed is. Where many shards have a few
+ * events each, such a probe brings them.
  */
 final class Pager {
     /** Passing over other tenants' entries finds no events, so a page is bounded in time too. */
@@ -32,6 +36,9 @@ final class Pager {
     private static final int SHARDS_A_PAGE = 64;
     private static final int FEWEST_PROBES = 64;
     private static final int MOST_PROBES = 1024;
+    /** What all of a wave's probes may bring, and each. */
+    private static final int WAVE_BYTES = FeedShards.WINDOW * Limits.PAGE_BYTES;
+    private static final int PROBE_EVENTS = 128;
 
     private final FeedShards shards;
     private final Executor executor;
@@ -43,6 +50,10 @@ final class Pager {
     private final List<Slice> slices = new ArrayList<>();
     private final long began = System.nanoTime();
     private final int limit;
+    private final Yield recent;
+    /** Only a place that names its history shows that every node knows a probe with a size. */
+    private boolean probesMayBring;
+    private int visited;
     private final boolean turnIsOver;
     private boolean firstWave = true;
     private int probes = FEWEST_PROBES;
@@ -53,11 +64,14 @@ final class Pager {
     private long bytes;
 
     Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
-        this(shards, start, limit, executor, slot -> true);
+        this(shards, start, limit, executor, slot -> true, new Yield());
     }
 
     /** Reads only some of the feed's slots, at least one. */
-    Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads) {
+    Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent) {
+        this.recent = recent;
+        probesMayBring = IntStream.range(0, shards.width())
+                .anyMatch(slot -> start.place(slot).history() != Anchor.UNKNOWN);
         this.shards = shards;
         this.start = start;
         this.reached = start.copy();
@@ -69,14 +83,22 @@ final class Pager {
     }
 
     CompletableFuture<FeedBatch> fill() {
+        // A little too few, since what the page has no room for is fetched again.
+        int enough = recent.shardsFor((limit - count) * 3 / 4);
+        if (current.isEmpty() && probesMayBring && waiting.size() > FeedShards.WINDOW && enough > FeedShards.WINDOW
+                && limit >= PROBE_EVENTS) {
+            int wave = beginTurns(Math.min(enough, firstWave ? MOST_PROBES : probes));
+            probes = Math.min(4 * Math.max(wave, FEWEST_PROBES), MOST_PROBES);
+            return ask(wave, PROBE_EVENTS, WAVE_BYTES / wave);
+        }
         if (current.isEmpty() && !firstWave && waiting.size() > FeedShards.WINDOW) {
             int wave = beginTurns(probes);
             probes = Math.min(4 * probes, MOST_PROBES);
-            return ask(wave, 0);
+            return ask(wave, 0, 0);
         }
         int wave = current.isEmpty() ? beginTurns(FeedShards.WINDOW) : Math.min(current.size(), FeedShards.WINDOW);
         // Any number of the events fetched may be of other types.
-        return ask(wave, shards.scope().types().isEmpty() ? (limit - count + wave - 1) / wave : Limits.PAGE_EVENTS);
+        return ask(wave, shards.scope().types().isEmpty() ? (limit - count + wave - 1) / wave : Limits.PAGE_EVENTS, 0);
     }
 
     /** Lets go of what has come, and of what still does. The page then fails. */
@@ -96,19 +118,20 @@ final class Pager {
     private int beginTurns(int most) {
         while (current.size() < most && !waiting.isEmpty()) {
             current.add(waiting.remove());
+            visited++;
         }
         return current.size();
     }
 
-    private CompletableFuture<FeedBatch> ask(int wave, int share) {
+    private CompletableFuture<FeedBatch> ask(int wave, int share, int mostBytes) {
         List<Integer> slots = current.stream().limit(wave).toList();
         return CompletableFuture
                 .allOf(IntStream.range(0, slots.size())
-                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0, 0)
+                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0, mostBytes)
                                 .thenAccept(reply -> arrive(rank, reply)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenComposeAsync(done -> {
-                    FeedBatch page = absorb(share > 0);
+                    FeedBatch page = absorb(share > 0 && mostBytes == 0);
                     return page == null ? fill() : CompletableFuture.completedFuture(page);
                 }, executor);
     }
@@ -135,10 +158,12 @@ final class Pager {
             }
         }
         Reply.Failure trouble = null;
+        boolean busy = false;
         for (int i = 0; i < replies.size() && !full(); i++) {
             int slot = current.remove();
             Fetched reply = replies.get(i);
             if (!(reply instanceof Fetched.Refused refused)) {
+                busy |= reply.expect(Slice.class).more();
                 take(reply.expect(Slice.class).first(limit - count, shards.scope().wholeAppends()));
             } else if (fetched) {
                 trouble = refused.failure();
@@ -149,6 +174,7 @@ final class Pager {
             }
         }
         firstWave = false;
+        recent.found(count, full() && busy ? 1 : Math.max(1, visited - current.size()));
         if (trouble != null && count == 0) {
             throw HawserException.of(trouble);
         }
@@ -158,13 +184,19 @@ final class Pager {
         if (trouble == null && !full() && System.nanoTime() - began < LONGEST_NANOS) {
             return null;
         }
-        start.turnTo((current.isEmpty() ? waiting : current).element(), turnIsOver ? 0 : start.pagesInTurn() + 1);
+        // A busy shard that a probe has only begun on would otherwise wait a whole round for the rest.
+        int next = fetched || current.isEmpty()
+                ? (current.isEmpty() ? waiting : current).element()
+                : Collections.min(current,
+                        Comparator.comparingInt(slot -> Math.floorMod(slot - start.turn(), shards.width())));
+        start.turnTo(next, turnIsOver ? 0 : start.pagesInTurn() + 1);
         return new FeedBatch(start, slices, true);
     }
 
     private void take(Slice slice) {
         int slot = slice.end().slot();
         slices.add(slice);
+        probesMayBring |= slice.end().history() != Anchor.UNKNOWN;
         reached.moveTo(slice.end());
         count += slice.events().size();
         bytes += StoredEvent.dataBytes(slice.events());

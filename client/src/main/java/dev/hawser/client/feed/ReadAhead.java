@@ -70,7 +70,7 @@ public final class ReadAhead {
     public Feeds.Sender over(Feeds.Sender sender) {
         return request -> {
             // A follower of many shards fetches them side by side already.
-            if (!(request instanceof Request.Feed feed) || feed.limit() == 0
+            if (!(request instanceof Request.Feed feed) || feed.limit() == 0 || feed.mostBytes() != 0
                     || feed.waitMillis() == FeedShards.ANY_PREFIX) {
                 return sender.send(request);
             }

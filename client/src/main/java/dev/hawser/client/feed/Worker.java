@@ -49,6 +49,7 @@ public final class Worker implements AutoCloseable {
     private final OwnSaves saves;
     private final GroupWrites writes;
     private final Pace pace;
+    private final Yield recent = new Yield();
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
 
@@ -289,7 +290,7 @@ public final class Worker implements AutoCloseable {
         }
         FeedBatch batch = outages
                 .await(new Pager(shards, done.copy(), Math.min(pace.batchSize(), group.limit()), scheduler,
-                        slot -> Arrays.binarySearch(slots, slot) >= 0), done, slots);
+                        slot -> Arrays.binarySearch(slots, slot) >= 0, recent), done, slots);
         if (batch == null) {
             return fetch();
         }

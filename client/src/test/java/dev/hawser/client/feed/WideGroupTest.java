@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.PartialSave;
@@ -25,6 +26,7 @@ class WideGroupTest extends GroupFixture {
 
     WideGroupTest() {
         super(100);
+        shards.history = Anchor.ORIGINAL;
     }
 
     @Override
@@ -55,6 +57,32 @@ class WideGroupTest extends GroupFixture {
         assertEquals(appended.size(), handled.size());
         assertEquals(List.of(), unsaved(GROUP));
         assertTrue(saves.stream().filter(WideGroupTest::isPartial).count() > 100);
+    }
+
+    @Test
+    void shardsWithAFewEventsAreAskedOnceAndABusyOneIsNotLeftForTheNextRound() {
+        Worker worker = join();
+        appendEverywhere();
+        run(3, List.of(worker));
+        appendEverywhere();
+        int before = shards.asked.get();
+        assertEquals(300, unsaved(GROUP).size());
+        assertEquals(100, shards.asked.get() - before);
+
+        handled.addAll(worker.next(Duration.ZERO).events());
+        shards.range.shards().forEach(shard -> appended.addAll(shards.append("acme", shards.streamOn(shard), 9)));
+        String busy = shards.streamOn(shards.range.shards().get(50));
+        for (int i = 0; i < 500; i++) {
+            appended.addAll(shards.append("acme", busy, 1));
+        }
+        handled.addAll(worker.next(Duration.ZERO).events());
+        shards.range.shards().forEach(shard -> appended.addAll(shards.append("acme", shards.streamOn(shard), 50)));
+        List<StoredEvent> next = worker.next(Duration.ZERO).events();
+        assertEquals(busy, next.get(0).stream());
+        handled.addAll(next);
+        run(5, List.of(worker));
+        assertEquals(appended.size(), handled.size());
+        assertEquals(appended, Set.copyOf(handled));
     }
 
     @Test

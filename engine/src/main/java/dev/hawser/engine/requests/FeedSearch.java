@@ -19,15 +19,16 @@ final class FeedSearch {
     /** A prefix with more streams than this is found by reading the tenant's entries. */
     private static final int MOST_STREAMS = 1024;
     private static final int MOST_ARCHIVED_STREAMS = 64;
-    /** Looking up a stream costs about as much as reading so many entries, so a reader near the end looks up fewer. */
-    private static final int ENTRIES_A_STREAM = 4;
+    /** Looking up a stream, or a tenant's rows, costs about as much as reading so many entries, so a reader near the end looks up fewer. */
+    private static final int FEW_ENTRIES = 4;
 
     private record Next(long index, StreamWalk stream) {}
 
     private final History history;
     private final int shard;
     private final Sought sought;
-    private final boolean timed;
+    /** Whether the tenant's rows can tell more than the entries themselves soon would. */
+    private final boolean skips;
     /** The feed's streams, by an index before which each has no more entries. Null unless it has only a few. */
     private final @Nullable PriorityQueue<Next> streams;
 
@@ -35,10 +36,11 @@ final class FeedSearch {
         this.history = history;
         shard = feed.shard();
         FeedFilter filter = feed.filter();
-        timed = filter.hasTimes();
         sought = new Sought(tenant, filter.since() == null ? Long.MIN_VALUE : filter.since().toEpochMilli(),
                 filter.until() == null ? Long.MAX_VALUE : filter.until().minusNanos(1).toEpochMilli());
         List<String> names = tenant == null ? null : fewNames(store, history, feed, tenant, from, committed);
+        skips = (filter.hasTimes() || (tenant != null && names == null))
+                && (committed - from >= FEW_ENTRIES || from <= store.trims().trimmed(shard));
         if (tenant == null || names == null) {
             streams = null;
             return;
@@ -57,7 +59,7 @@ final class FeedSearch {
         String prefix = feed.filter().prefix();
         boolean inArchive = from <= store.trims().trimmed(feed.shard());
         int most = (int) Math.min(inArchive ? MOST_ARCHIVED_STREAMS : MOST_STREAMS,
-                (committed - from) / ENTRIES_A_STREAM);
+                (committed - from) / FEW_ENTRIES);
         if (feed.stream() != null) {
             return feed.stream().startsWith(prefix) ? List.of(feed.stream()) : List.of();
         } else if (prefix.isEmpty() || most == 0 || !store.listsAllStreams()) {
@@ -89,7 +91,7 @@ final class FeedSearch {
 
     /** An index, not below {@code from}, before which no entry from there on has an event of the feed. */
     long next(long from) {
-        long first = streams == null || timed ? history.skipTo(shard, sought, from) : from;
+        long first = skips ? history.skipTo(shard, sought, from) : from;
         if (streams == null) {
             return first;
         }
