@@ -71,6 +71,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return 352L * memtableEvents;
     }
 
+    /** The heap for the Merkle trees of blocks whose entries are being sent one by one. */
+    public long treeBytes() {
+        return 128L * memtableEvents;
+    }
+
     private static int share(long budget, int divisor, int least, int most) {
         return Integer.highestOneBit(Math.clamp(budget / divisor, least, most));
     }

@@ -75,7 +75,7 @@ public final class LogStore implements Store {
         recovered = recovery.replicas();
         log = new Log(files, recovery.end(), settings, state, host.writer(), this::onSynced);
         background = new Background(disk, files, log, recovery, state, settings, host);
-        reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged,
+        reader = new StoreReader(catalog, index, log.reader(), settings.treeBytes(), background::onIndexDamaged,
                 address -> background.mender.found(address, address + 1));
         lookups = new Lookups(reader, index, this, true);
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());

@@ -55,12 +55,13 @@ final class StoreReader {
     private final Consumer<IndexDamagedException> onIndexDamaged;
     private final LongConsumer onRecordDamaged;
 
-    StoreReader(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged,
+    StoreReader(Catalog catalog, Index index, LogReader log, long treeBytes,
+            Consumer<IndexDamagedException> onIndexDamaged,
             LongConsumer onRecordDamaged) {
         this.catalog = catalog;
         this.index = index;
         this.log = log;
-        batches = new BatchReader(catalog.cluster, log);
+        batches = new BatchReader(catalog.cluster, log, treeBytes);
         this.onIndexDamaged = onIndexDamaged;
         this.onRecordDamaged = onRecordDamaged;
     }

@@ -8,7 +8,6 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.catalog.BatchCodec;
-import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
@@ -16,22 +15,33 @@ import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.LinkedHashMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes runs from records. An entry that was stored from a block gets its own seal here. Thread-safe. */
 public final class BatchReader {
-    /** Shards that are copied side by side pass through the same blocks. */
-    private static final int REMEMBERED_TREES = 256;
+    private static final int USUAL_TREE_BYTES = 2 << 20;
 
-    private record Tree(long address, MerkleTree tree, Seal onRoot) {}
+    private record Tree(MerkleTree tree, Seal onRoot, int leaves) {
+        long bytes() {
+            return 1024 + 2L * leaves * Hash.BYTES;
+        }
+    }
 
     private final Hash cluster;
     private final LogReader log;
-    private final AtomicReferenceArray<@Nullable Tree> trees = new AtomicReferenceArray<>(REMEMBERED_TREES);
+    /** By their seals' addresses, least recently used first. Shards that are copied side by side pass through the same blocks. */
+    private final LinkedHashMap<Long, Tree> trees = new LinkedHashMap<>(16, 0.75f, true);
+    private long spareTreeBytes;
 
     public BatchReader(Hash cluster, LogReader log) {
+        this(cluster, log, USUAL_TREE_BYTES);
+    }
+
+    /** {@code treeBytes} is the heap for remembering blocks' Merkle trees. */
+    public BatchReader(Hash cluster, LogReader log, long treeBytes) {
+        spareTreeBytes = treeBytes;
         this.cluster = cluster;
         this.log = log;
     }
@@ -98,9 +108,8 @@ public final class BatchReader {
     }
 
     private @Nullable Tree treeAt(long address) {
-        int slot = (int) Checksums.mix(address) & (REMEMBERED_TREES - 1);
-        Tree known = trees.get(slot);
-        if (known != null && known.address == address) {
+        Tree known = remembered(address);
+        if (known != null) {
             return known;
         }
         LogRecord record = log.record(address);
@@ -108,8 +117,21 @@ public final class BatchReader {
             return null;
         }
         BlockSeal seal = BlockSeal.read(new WireReader(record.body()));
-        Tree made = new Tree(address, new MerkleTree(seal.leaves()), seal.onRoot());
-        trees.set(slot, made);
+        Tree made = new Tree(new MerkleTree(seal.leaves()), seal.onRoot(), seal.leaves().length / MerkleTree.WORDS);
+        remember(address, made);
         return made;
+    }
+
+    private synchronized @Nullable Tree remembered(long address) {
+        return trees.get(address);
+    }
+
+    private synchronized void remember(long address, Tree tree) {
+        if (trees.put(address, tree) == null) {
+            spareTreeBytes -= tree.bytes();
+        }
+        while (spareTreeBytes < 0 && trees.size() > 1) {
+            spareTreeBytes += trees.pollFirstEntry().getValue().bytes();
+        }
     }
 }
