@@ -61,7 +61,7 @@ bodyDigest     = H("hw4.sections", atomic bool, list<hash> of section digests)
 - A stream that is only checked is not stored. An atomic append that writes one stream is a plain entry.
 - A receipt adds `atomic` and the digests of the sections before and after its own. They show how many there are, and nothing else, since each covers salted events.
   It is `hawser-receipt-4`, as is one for an event with a time, or of a tenant with a key delimiter. Others stay `hawser-receipt-2`.
-- A cursor's `skip` counts the feed's events in the entry, as it always has for a stream's feed. That is sound because a cursor keeps to its filter.
+- A cursor's `skip` counts the feed's events in the entry, as it always has for a stream's feed. That is sound because [a cursor keeps to its filter](narrow-feeds.md).
 
 **`atomic` is false when a batch call's independent items share an entry.** Each section is then an append of its own, to feeds and to retries.
 That saves a third of a small event's hashing, and the row, link, position and ack of all but one. But a read checks a whole entry to serve one
