@@ -51,6 +51,10 @@ class HardenedHostIT {
 
             assertEquals("", result.err());
             assertEquals("{\"owed\": 7}", result.out().strip());
+
+            // Volumes are compressed by a native library.
+            hawser.run("archive", "set", dir.resolve("vault").toString()).ok();
+            hawser.run("archive", "flush", "--timeout", "60").ok();
         }
     }
 
