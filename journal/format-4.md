@@ -134,17 +134,14 @@ without an archive could erase nothing.
 
 ## Volumes
 
-A volume becomes a *chain* object and *body* objects. The chain has the headers, seals, control entries, removals and holds, and is never rewritten. Bodies are sorted by tenant, stream and
-version, in pages of one tenant each, which are hashed and may be compressed one by one. A page begins with its codec's number.
-
-A tenant with about 256 KiB or more in a volume gets an object of its own, which a deletion simply deletes. Smaller tenants share one, and their neighbours' pages are copied as they are.
-The threshold is a guess to be priced: with 40,000 tenants on 4,096 shards a volume becomes about 11 objects, but on 32 shards one for each tenant would be 1,250.
+[Volumes by tenant](volumes-by-tenant.md) are built: a *chain* object, and *body* objects of pages that each hold one tenant's entries. That entry says what a purge will find there.
+Removals and holds belong in the chain, as control entries do, since that is never rewritten.
 
 ## A row for each tenant
 
 Three things need to know where a tenant's entries are without reading its neighbours': a feed that skips stretches, a tenant's usage, and the lag of an idle
 position. So index files and each base get a table with a row for each tenant: its first and last index, its events and bytes, the bytes removed, and its least and greatest
-`occurred_at`. Usage is then a sum over the base and the index files after it. A base from before level 4 has no such table, so its first successor must read the old index tables once.
+`occurred_at`. Usage is then a sum over the base and the index files after it. Volumes from before level 4 have no such rows, so a feed skips nothing of them, and usage is counted from their entries. The archive's rows do not have the bytes removed yet.
 
 ## Numbers
 

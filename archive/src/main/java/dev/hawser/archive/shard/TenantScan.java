@@ -54,6 +54,7 @@ final class TenantScan {
     private int pagesBefore;
     private long volumeEnd;
     private long lastWithEvents;
+    private long weight;
 
     TenantScan(ShardObjects objects, StoredVolume stored, VolumeRows rows, VolumeBuffer buffer) {
         this.objects = objects;
@@ -116,6 +117,7 @@ final class TenantScan {
     private int add(ChainPage page, PageRef place) {
         WireReader.require(links.isEmpty() || page.volumeEnd() == volumeEnd, "its pages name different ends");
         volumeEnd = page.volumeEnd();
+        weigh(page.heapBytes());
         for (ChainPage.Link link : page.links()) {
             Header header = link.header();
             rows.follow(link.position(), header.previous());
@@ -144,9 +146,16 @@ final class TenantScan {
             WireReader.require(link.owner().equals(tenant), "an entry lies among another tenant's");
             addEntry(page.array(), page.index(entry), id);
             bytes += page.length(entry);
+            weigh(layout.weight());
         }
         rows.addToIndex(new Row(Keys.page(id), new PageRow(place, tenant.high(), bytes).encode()));
         return bytes;
+    }
+
+    /** A few stored bytes can stand for very many rows, and a leader that lies must not use up its signers' heaps. */
+    private void weigh(int more) {
+        weight += more;
+        WireReader.require(weight <= 4L * Volume.MAX_BYTES, "no volume holds so much");
     }
 
     /** Leaves the entry in {@link #layout}. */

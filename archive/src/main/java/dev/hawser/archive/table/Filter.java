@@ -27,10 +27,10 @@ final class Filter {
         return bits;
     }
 
-    /** The filter is the bytes from {@code from} on. */
-    static boolean mayHold(byte[] bytes, int from, long hash) {
+    /** The filter is those bytes. */
+    static boolean mayHold(byte[] bytes, int from, int to, long hash) {
         for (int probe = 0; probe < PROBES; probe++) {
-            int bit = bit(hash, probe, bytes.length - from);
+            int bit = bit(hash, probe, to - from);
             if (((bytes[from + (bit >>> 3)] >> (bit & 7)) & 1) == 0) {
                 return false;
             }

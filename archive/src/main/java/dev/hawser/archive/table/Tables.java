@@ -3,7 +3,6 @@ package dev.hawser.archive.table;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
-import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,7 +34,7 @@ public final class Tables {
         for (int height = table.height();; height--) {
             TablePage page = pages.decoded(at, TablePage.KIND);
             int place = page.ceiling(key);
-            Row row = place == page.rows().size() ? null : page.rows().get(place);
+            Row row = place == page.size() ? null : page.rows().get(place);
             if (row == null || height == 0) {
                 return row;
             }
@@ -109,15 +108,19 @@ public final class Tables {
     private static final class Descent {
         private final Table table;
         private final byte[] key;
+        private final long hash;
         private PageRef at;
         /** Of the page that it is at, or -1 once it has ended. */
         private int height;
-        private List<Row> neighbours = List.of();
+        /** The page that it has come from, and the row there. */
+        private @Nullable TablePage above;
+        private int place;
         private byte @Nullable [] value;
 
         Descent(Probe probe) {
             table = probe.table;
             key = probe.key;
+            hash = Filter.hash(key);
             at = table.root();
             height = table.height();
         }
@@ -129,7 +132,11 @@ public final class Tables {
 
         /** Random ids will soon want the pages of filters that lie beside this one. */
         Stream<PageRef> wanted() {
-            return neighbours.isEmpty() ? Stream.of(at) : neighbours.stream().map(Row::page);
+            if (above == null || height != 1 || !table.kept().isEmpty() || at.length() > TableWriter.LOW_BYTES) {
+                return Stream.of(at);
+            }
+            return above.rows().stream().skip(place - place % TableWriter.FILTER_PAGES_TOGETHER)
+                    .limit(TableWriter.FILTER_PAGES_TOGETHER).map(Row::page);
         }
 
         boolean endsWithoutTheStore(PageReader pages) {
@@ -144,23 +151,15 @@ public final class Tables {
         }
 
         void enter(TablePage page) {
-            List<Row> rows = page.rows();
-            int place = page.ceiling(key);
-            if (place == rows.size() || height == 0) {
-                value = place < rows.size() && Arrays.equals(rows.get(place).key(), key)
-                        ? rows.get(place).value()
-                        : null;
-                height = -1;
-                return;
+            above = page;
+            place = page.ceiling(key);
+            if (height == 0 && place < page.size()) {
+                Row row = page.rows().get(place);
+                value = Arrays.equals(row.key(), key) ? row.value() : null;
             }
-            byte[] below = rows.get(place).value();
-            WireReader in = new WireReader(below);
-            at = PageRef.read(in);
-            int group = place - place % TableWriter.FILTER_PAGES_TOGETHER;
-            neighbours = height == 2 && table.kept().isEmpty() && at.length() <= TableWriter.LOW_BYTES
-                    ? rows.subList(group, Math.min(rows.size(), group + TableWriter.FILTER_PAGES_TOGETHER))
-                    : List.of();
-            height = height == 1 && !Filter.mayHold(below, in.position(), Filter.hash(key)) ? -1 : height - 1;
+            PageRef below = height == 0 || place == page.size() ? null : page.below(place, hash);
+            at = below == null ? at : below;
+            height = below == null ? -1 : height - 1;
         }
     }
 }

@@ -51,7 +51,8 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
         List<Id128> owners = new ArrayList<>(List.of(Id128.ZERO));
         List<Link> links = new ArrayList<>();
         for (int count = in.smallNumber(); count > 0; count = in.smallNumber()) {
-            WireReader.require(count <= SealedBatch.MAX_ENTRIES, "a stretch is too long");
+            WireReader.require(count <= SealedBatch.MAX_ENTRIES && links.size() <= SealedBatch.MAX_ENTRIES,
+                    "a page is too long");
             long term = in.number();
             Seal seal = Seal.read(in);
             for (long end = index + count; index < end; index++) {

@@ -142,6 +142,13 @@ class TenantVolumesTest {
                 new StoredVolume(1, honest.bytes(), honest.objects().subList(0, 3), honest.owners().subList(0, 2)));
     }
 
+    @Test
+    void noVolumeMayUnpackToFarMoreThanAFullOne() {
+        byte[] zeros = new byte[15_000];
+        assertRefused("holds so much",
+                shard.volume(true, 100, () -> shard.events(tenant(0), "s", 1, zeros)).upload(shard.objects, 1));
+    }
+
     /** Erasing it would leave the second copy. */
     @Test
     void noEntryMayLieTwice() {

@@ -80,7 +80,7 @@ public final class Budget {
             case REDUNDANCY -> 0.12;
             case MOVE -> 0.08;
             case UPKEEP -> 0.01;
-            case ARCHIVE -> 0.15;
+            case ARCHIVE -> 0.3;
         };
     }
 

@@ -60,7 +60,15 @@ class ColdStreamsTest {
                     ErrorCode.VERSION_CONFLICT);
             assertEquals(2, commit(s, append(s, "invoice-9", 1, "e2")).version());
 
+            List<Event> more = List.of(Event.json("e2", "", "2"));
+            Reply both = s.ask(s.leader(members(s)), new Request.Atomic(s.key, Stage.TENANT,
+                    List.of(new StreamAppend("invoice-11", 1, more), new StreamAppend("invoice-12", 1, more))));
+            assertEquals(List.of(2L, 2L), ((Reply.Atomic) both).versions());
+
             Machine follower = followers(s).getFirst();
+            Reply waited = s.ask(follower,
+                    new Request.Feed(s.key, Stage.TENANT, "invoice-13", 0, s.committed(follower), 100, 100));
+            assertEquals(List.of(), ((Reply.FeedPage) waited).events());
             Reply feed = s.ask(follower, new Request.Feed(s.key, Stage.TENANT, "invoice-10", 0, 0, 100, 0));
             assertEquals(1, ((Reply.FeedPage) feed).events().size());
             Reply listed = s.ask(follower, new Request.Streams(s.key, Stage.TENANT, 0, "invoice-99", "", 100));

@@ -3,7 +3,6 @@ package dev.hawser.storage.impl;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
-import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,7 +61,7 @@ final class SlotFile {
 
     private byte[] read(PageRef page, int way, int length) {
         try {
-            return WholeFiles.read(disk, name, offset(page, way), length);
+            return disk.readPart(name, offset(page, way), length);
         } catch (IOException missing) {
             return new byte[0];
         }
