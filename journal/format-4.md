@@ -11,9 +11,8 @@ one section out of an atomic append that lies in a flat block. All go behind lev
 
 ## A plain append keeps its hashes
 
-An append to one stream, with no `occurred_at`, has the digests, header, token and receipt of [format 2](format-2.md). Only its
-framing changes. So auditors' verifiers go on working for those events, and one steady path serves levels 3 and 4: at level 3 it reframes
-rows as it sends, receives and stores them, and hashes nothing twice.
+An append to one stream, with no `occurred_at`, has the digests, header, token and receipt of [format 2](format-2.md). So auditors' verifiers go on
+working for those events, and one steady path serves levels 3 and 4.
 
 The alternatives were priced with a loop that makes the same SHA-256 calls over the same lengths: the event, the body, two index keys, the
 owner tag, the entry and one Merkle branch. These are ns for an event at one replica, the median and range of nine rounds on a shared AMD EPYC with JDK 25.
@@ -69,27 +68,10 @@ section of it. The table shows that 16 sections give nearly all of the gain, so 
 
 ## Blocks
 
-```
-Block = loop u8, count u16, length i32, Row...
-Row   = length i32, place u16, kind u8, 0 u8, shard i32, term i64, index i64, firstVersion i64, timeMillis i64, previous hash,
-        then the body from its tenantId on
-```
-
-A row's header is 76 bytes, about 26 more than today's numbers take. For that, the leader copies a request into the open block before it knows the index,
-version or link, and a follower reads them at fixed offsets. `place` is the entry's leaf in the block's tree.
-
-The prototype put all headers first and all payloads after them. We put each header before its own body. A cold read is then one stretch of the
-disk and not two, and a row can be left out, copied or sent again without rewriting its neighbours. The first pass follows the lengths and fills an array of offsets;
-it touches only bytes that hashing is about to touch.
-
-In the log, a block is one record: the seal, every leaf's hash, a checksum of those, and the rows that the node took, as they came.
-
-| Question | Answer |
-|---|---|
-| A refused or skipped entry | Its row is left out, and its leaf stays. Compaction drops a row in the same way. |
-| A checksum for each row | None: its leaf is one. A read hashes the entry anyway, as does a replay, and the scrub's 8 MiB a second is under 1% of a core. A CRC would cost 92 ns for 2 KB, so add one if replay wants it. |
-| A damaged length | The rows after it are found through the index. A rebuild takes them for a hole, as it does the rest of a group today. |
-| Several loops | `loop` says which loop of the sender's count the block belongs to. Its ack repeats it, since an ack can come before its block. |
+**Blocks keep format 2's encoding and records.** The plan was a header of 76 fixed bytes for each entry, and one log record for a block with no checksum for an
+entry. [Both were priced](flat-blocks.md#formats-that-were-not-changed): together they would save 1 to 2% of a node's CPU, and next to none of its bytes.
+The cost lay in objects, copies and cache misses, which needed no new format. A record for each entry also keeps a torn write, a repair and a stub
+to that one entry, and levels 3 and 4 share one path with nothing to convert.
 
 Runs, in which history is copied, keep the entries' own encoding, and must learn kind 6 and stubs, or those would lose bulk copying in silence.
 The index is derived from the log, so its rows are no part of this format. But a node that goes back to level 3's release must find a manifest number that makes it rebuild.
@@ -150,9 +132,9 @@ position. So index files and each base get a table with a row for each tenant: i
 | Entry kinds | 4, 5; 6; 7, 8; 9 | recoveries; sections; removals and holds; a deleted tenant's stub |
 | Directory changes | 32 to 47; 48, 49; 50 to 59 | recovery, lost nodes, leaders and rights; the key delimiter; erasure, retention and holds |
 | Directory records | 10, 11; 12 to 15 | recovery; reports of a purge |
-| Peer messages | 64 to 95; 96 to 99; 100 to 103; 104 to 111 | recovery, flow and leaders; blocks and their acks; the archive's read-back; clocks and proofs of removal |
+| Peer messages | 64 to 95; 100 to 103; 104 to 111 | recovery, flow and leaders; the archive's read-back; clocks and proofs of removal |
 | Requests and replies | 16; 17; 18; 19; 20; 21; 22 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure; a tenant's usage |
-| Log records | after `BASE` | `BLOCK`, `CLOCK` |
+| Log records | after `BASE` | `CLOCK` |
 
 A client of level 3 cannot decode `flags` above 1. So a page writes its events without their times, and lists those in a last field, which old clients ignore.
 We had planned that a new client would ask for times. But an old node refuses any request that it does not know, so every read during an upgrade would have needed a second try.

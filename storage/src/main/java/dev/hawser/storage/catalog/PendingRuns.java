@@ -70,8 +70,8 @@ public final class PendingRuns {
 
     private int take(long firstIndex, int entries) {
         int slot = taken.nextClearBit(next);
-        if (slot == slots) {
-            slot = used < slots / 2 ? taken.nextClearBit(0) : addPage();
+        if (slot == slots || slot > 4L * used + PAGE_SLOTS) {
+            slot = used < slot / 2 ? taken.nextClearBit(0) : addPage();
         }
         taken.set(slot);
         next = slot + 1;
@@ -109,13 +109,17 @@ public final class PendingRuns {
         used--;
     }
 
-    /** Gives back the memory that a backlog took. */
+    /** Gives back the memory that a backlog took, as far as the last slot that is in use. */
     public void shrink() {
-        if (used == 0 && slots > PAGE_SLOTS) {
-            pages = new Page[0];
-            slots = 0;
+        if (slots > PAGE_SLOTS && used < slots / 8) {
+            pages = Arrays.copyOf(pages, Math.ceilDiv(taken.length(), PAGE_SLOTS));
+            slots = pages.length * PAGE_SLOTS;
             next = 0;
         }
+    }
+
+    int slots() {
+        return slots;
     }
 
     void claimed(int slot, int firstSample, int endSample) {
