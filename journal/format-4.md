@@ -123,7 +123,7 @@ Removals and holds belong in the chain, as control entries do, since that is nev
 
 Three things need to know where a tenant's entries are without reading its neighbours': a feed that skips stretches, a tenant's usage, and the lag of an idle
 position. So index files and each base get a table with a row for each tenant: its first and last index, its events and bytes, the bytes removed, and its least and greatest
-`occurred_at`. Usage is then a sum over the base and the index files after it. Volumes from before level 4 have no such rows, so a feed skips nothing of them, and usage is counted from their entries. The archive's rows do not have the bytes removed yet.
+`occurred_at`. Usage is then a sum over the base and the index files after it. [The index](small-index.md) has such a row for each 1,024 entries, as yet without the bytes removed. Volumes from before level 4 have no such rows, so a feed skips nothing of them, and usage is counted from their entries. The archive's rows do not have the bytes removed yet.
 
 ## Numbers
 
