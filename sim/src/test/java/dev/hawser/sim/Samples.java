@@ -177,6 +177,7 @@ public final class Samples {
                 Reply.Failure.ofConflicts("no", List.of(new StreamHead("s", 4))),
                 new Reply.Located(new ShardRange(1, 2, 3, "/")),
                 new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3, "/"),
+                new Request.Usage(key, "tenant-1", 1), new Reply.Usage(4, 3, 2, 1),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),

@@ -89,10 +89,10 @@ class NarrowFeedsTest {
     @Test
     void aPeriodOfOneNanosecondFindsItsEventOnEitherSideOfATrim() {
         Archiving.play(s -> {
-            List<Instant> times = IntStream.range(0, 4).mapToObj(i -> Instant.ofEpochSecond(i - 2, 500_000)).toList();
+            List<Instant> times = IntStream.range(0, 10).mapToObj(i -> Instant.ofEpochSecond(i - 2, 500_000)).toList();
             times.subList(0, 2).forEach(time -> Archiving.commit(s, timed(s, time)));
             Archiving.trimAll(s, 0);
-            times.subList(2, 4).forEach(time -> Archiving.commit(s, timed(s, time)));
+            times.subList(2, 10).forEach(time -> Archiving.commit(s, timed(s, time)));
             for (Instant time : times.reversed()) {
                 assertEquals(1,
                         page(s, Archiving.members(s).getFirst(), period(s, time, time.plusNanos(1))).events().size());
