@@ -190,11 +190,8 @@ final class FeedReads {
         }
     }
 
-    /** A replica that has just failed to prove itself will most likely fail again, so its readers soon go elsewhere. */
     private void prove(FeedRead read, Runnable then) {
-        reads.afterQuorumRead(read.shard, read.pending,
-                read.shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request(), then,
-                () -> unproven(read.shard));
+        reads.afterQuorumRead(read.shard, read.pending, reads.proofNanos(read.shard), then, () -> unproven(read.shard));
     }
 
     private Reply.Failure unproven(HostedShard shard) {

@@ -82,7 +82,7 @@ final class Reads {
     /** After a recovery, the token's entry may never come. */
     private void onTokenNotReached(HostedShard shard, PendingRead pending, Token token, Runnable serve) {
         if (wasRecovered(shard)) {
-            afterQuorumRead(shard, pending, loop.timeouts.queueing(),
+            afterQuorumRead(shard, pending, proofNanos(shard),
                     () -> {
                         if (shard.committed() >= token.position().index()) {
                             serve.run();
@@ -93,6 +93,11 @@ final class Reads {
         } else {
             pending.answer(TOKEN_NOT_REACHED);
         }
+    }
+
+    /** A replica that has just failed to prove itself will most likely fail again, so its readers soon go elsewhere. */
+    long proofNanos(HostedShard shard) {
+        return shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request();
     }
 
     /** For a token that this log does not hold, once a majority has confirmed the log. */
