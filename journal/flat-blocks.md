@@ -7,6 +7,18 @@ system calls. A follower parsed each entry for the gate and again for the index,
 flat tenants, 2 KB events and files in memory. The machine was busy, and a stage moved by a fifth between runs. So builds were compared as
 different nodes of one cluster, or as branches that one process took at random. Each comparison is one run.
 
+**The result,** at 25,000 appends a second, in one run before and one after. The later build has many other changes, among them the compiler's limits, and
+ran in a quieter minute: even the kernel's sockets fell from 10.4 to 7.0. So these changes gained less than the difference.
+
+| Stage | Before | After |
+|---|---|---|
+| Encoding and decoding peers' frames | 6.1 | 3.2 |
+| The gate | 3.2 | 1.5 |
+| Storing a block | 8.8 | 4.3 |
+| SHA-256 | 16.0 | 12.0 |
+| The collector | 4.4 | 1.5 |
+| The whole append | 153 | 103 |
+
 ## What each change gave
 
 | Change | Gain |
@@ -58,7 +70,7 @@ of which the event has 34. None is made twice, on a leader or a follower. A furt
 | 144 | 158 | 134 |
 | 2,120 | 1,407 | 1,383 |
 
-So the roofline is 10 µs over five replicas, and nodes take 14 to 16. Opening the JDK's internals would save 0.7, and was left out.
+So the roofline is 10 µs over five replicas, and nodes take 12 to 16. Opening the JDK's internals would save 0.7, and was left out.
 
 ## Copies
 

@@ -3,6 +3,7 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ShardRange;
 import dev.hawser.peer.gate.Rejection;
@@ -98,6 +99,19 @@ class HostileBlocksTest {
                     block(s, after(s, end, new EventBatch(WireReader.MAX_NUMBER - 1, 0, ours.unsequenced()))));
             assertRejected(s, Rejection.BROKEN_CHAIN,
                     block(s, after(s, new LogPosition(end.term(), end.index(), Hash.ZERO), ours)));
+        });
+    }
+
+    /** The gate has a quicker check for a tenant that it has passed before. */
+    @Test
+    void aRememberedTenantOnAnotherShard() {
+        Stage.play(5, 2, s -> {
+            s.operator.createTenant("neighbour", 1, _ -> {});
+            s.settle();
+            EventBatch theirs = s.forger.eventBatch("neighbour", STREAM);
+            assertTrue(s.b.boot().engine().directory().belongs(1, theirs.unsequenced()));
+
+            assertRejected(s, Rejection.WRONG_SHARD, block(s, after(s, s.last(s.b), theirs)));
         });
     }
 
