@@ -89,7 +89,8 @@ class NarrowFeedsTest {
     @Test
     void aPeriodOfOneNanosecondFindsItsEventOnEitherSideOfATrim() {
         Archiving.play(s -> {
-            List<Instant> times = IntStream.range(0, 10).mapToObj(i -> Instant.ofEpochSecond(i - 2, 500_000)).toList();
+            List<Instant> times = IntStream.range(0, 10)
+                    .mapToObj(i -> Instant.ofEpochSecond((i - 2) * 1_000_000_000L, 500_000)).toList();
             times.subList(0, 2).forEach(time -> Archiving.commit(s, timed(s, time)));
             Archiving.trimAll(s, 0);
             times.subList(2, 10).forEach(time -> Archiving.commit(s, timed(s, time)));
