@@ -201,6 +201,10 @@ final class ElectionTimer {
                 && host.elections().mayStand(replica.shard, deadlocked || hurried || rank() == 0)) {
             stand();
         }
+        if (!deadlocked) {
+            // In a failover hundreds wait together, and looking at each every few milliseconds took half of a core.
+            replica.row.dozeUntil(host.now() + Math.min(standAt - host.now(), 2 * host.timing().stagger()));
+        }
         return failures < MAX_BACKOFF_STEPS;
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -97,6 +98,11 @@ abstract sealed class LogEnd extends RecentPositions permits Row {
         return new SignedHead(new Header(shard, lastTerm, lastIndex(), Hash.at(tipDigests, 0),
                 Hash.at(tipDigests, MerkleTree.WORDS), Hash.at(tipDigests, 2 * MerkleTree.WORDS)),
                 tipBlock.on(tipEntry));
+    }
+
+    /** A seal by the key that sealed the last entry. Unlike {@link #tip}, it hashes nothing. */
+    final @Nullable Seal tipSealer() {
+        return tipBlock != null ? tipBlock.onRoot() : tip == null ? null : tip.seal();
     }
 
     final void setTip(@Nullable SignedHead newHead) {

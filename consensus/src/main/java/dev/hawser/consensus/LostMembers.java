@@ -28,6 +28,7 @@ public final class LostMembers {
         LostMembers members = replica.lostMembers;
         members.handed.removeIf(each -> each.lost.node() == lost.node());
         members.handed.add(new Handed(lost, members.seatedId(lost), members.settledGeneration()));
+        replica.row.stir();
     }
 
     /** Those that the log's last election went without, while every seat is as it left them. One seated since may be an old disk. */
@@ -50,6 +51,10 @@ public final class LostMembers {
 
     List<Integer> nodes() {
         return handed.isEmpty() ? List.of() : inForce().stream().map(LostDisk::node).toList();
+    }
+
+    boolean isEmpty() {
+        return handed.isEmpty();
     }
 
     /** Whether every voter is one of these, or lost. */

@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
@@ -138,6 +139,11 @@ public final class RaftLog {
     @Nullable
     SignedHead tip() {
         return row.tip();
+    }
+
+    @Nullable
+    Seal tipSealer() {
+        return row.tipSealer();
     }
 
     /** The newest configuration, committed or not: the one that quorums are counted in. */

@@ -391,7 +391,7 @@ public final class Replica {
 
     /** Whether it is settled, and none of its timers runs. */
     boolean isCalm() {
-        return isSettled() && checkpoints == null && role.isCalm();
+        return isSettled() && checkpoints == null && lostMembers.isEmpty() && role.isCalm();
     }
 
     /** Ends this replica. Syncs, seals and reads that are still under way for it then change nothing. */

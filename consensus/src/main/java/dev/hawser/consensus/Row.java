@@ -59,6 +59,9 @@ public final class Row extends LogEnd {
     private boolean steady;
     /** Whether the last tick found no timer running, and nothing but blocks has happened since. */
     private boolean calm;
+    /** Whether the replica only waits for a time, and has not been stirred since it said so. */
+    private boolean dozing;
+    private long wakeAt;
     private boolean watched;
     private volatile long storedCommit;
 
@@ -239,6 +242,22 @@ public final class Row extends LogEnd {
     void stir() {
         steady = false;
         calm = false;
+        dozing = false;
+    }
+
+    void dozeUntil(long time) {
+        dozing = true;
+        wakeAt = time;
+    }
+
+    /** Whether a replica that has asked for the next tick can still do without it. */
+    public boolean isDozing() {
+        return dozing && host.now() - wakeAt < 0;
+    }
+
+    /** Whether news of any node but its leader would leave it at rest. */
+    public boolean restsOnItsLeader() {
+        return !leads && isAtRest();
     }
 
     /** Call after a tick, with whether the node itself waits for nothing in this replica. */

@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
@@ -82,11 +83,11 @@ final class Voter {
     private static boolean isUpToDate(Message.VoteRequest voteRequest, RaftLog log) {
         LogPosition last = voteRequest.ballot().last();
         SignedHead theirs = voteRequest.tip();
-        SignedHead mine = log.tip();
+        Seal mine = log.tipSealer();
         int byKey = theirs == null || mine == null || last.term() != log.lastTerm()
-                || theirs.seal().node() != mine.seal().node()
+                || theirs.seal().node() != mine.node()
                         ? 0
-                        : Long.compare(theirs.seal().signer().rank(), mine.seal().signer().rank());
+                        : Long.compare(theirs.seal().signer().rank(), mine.signer().rank());
         return byKey == 0 ? last.isAtLeast(log.last()) : byKey > 0;
     }
 

@@ -36,6 +36,7 @@ public final class FailureDetector {
     public interface Affected {
         void markDue(int shard);
 
+        /** It may leave out followers that depend only on their leaders, which {@link #markDue} names. */
         void markAllDue();
     }
 
@@ -256,18 +257,21 @@ public final class FailureDetector {
         viewedAt = now;
     }
 
-    /** Stirs the shards whose leaders have changed, or returns true if the new view concerns them all. */
+    /** Stirs the shards whose leaders have changed, and returns whether the new view concerns the others too. */
     private boolean stir(@Nullable Heartbeat[] next, Affected affected) {
         boolean changed = next.length != view.length;
-        for (int node = 0; node < next.length && !changed; node++) {
-            Heartbeat was = view[node];
-            Heartbeat is = next[node];
-            changed = !Heartbeat.sayTheSame(was, is);
-            if (was != null && is != null && !was.led().equals(is.led())) {
-                BitSet gainedOrLost = (BitSet) was.led().clone();
-                gainedOrLost.xor(is.led());
-                gainedOrLost.stream().forEach(bit -> affected.markDue(Shards.ofOrdinal(bit)));
+        for (int node = 0; node < Math.max(next.length, view.length); node++) {
+            Heartbeat was = node < view.length ? view[node] : null;
+            Heartbeat is = node < next.length ? next[node] : null;
+            BitSet concerned = was == null ? new BitSet() : (BitSet) was.led().clone();
+            BitSet led = is == null ? new BitSet() : is.led();
+            if (Heartbeat.sayTheSame(was, is)) {
+                concerned.xor(led);
+            } else {
+                concerned.or(led);
+                changed = true;
             }
+            concerned.stream().forEach(bit -> affected.markDue(Shards.ofOrdinal(bit)));
         }
         return changed;
     }

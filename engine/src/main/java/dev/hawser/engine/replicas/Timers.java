@@ -5,6 +5,8 @@ import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
 import java.util.BitSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Runs the replicas' timers. Looking at thousands of calm replicas would hold up appends for milliseconds, so they take
@@ -20,6 +22,8 @@ public final class Timers implements FailureDetector.Affected {
     private final ShardTable hosted;
     /** By ordinal. */
     private final BitSet due = new BitSet();
+    /** Those whose last tick asked for another soon. */
+    private final BitSet restless = new BitSet();
     private long idleTurnAt;
     private int nextTurn;
     private int round;
@@ -37,11 +41,12 @@ public final class Timers implements FailureDetector.Affected {
             idleTurnAt = loop.now() + loop.timeouts.idleTurn();
             takeTurns();
         }
+        restless.stream().filter(ordinal -> !test(ordinal, Row::isDozing)).forEach(due::set);
         // Those that go first get the places for elections and hand-overs, so the start moves round.
         firstDue = (firstDue + IDLE_REPLICAS_PER_TICK - 1) % hosted.ordinals();
         tickDue(firstDue, hosted.ordinals());
         tickDue(0, firstDue);
-        return !due.isEmpty();
+        return !due.isEmpty() || !restless.isEmpty();
     }
 
     private void takeTurns() {
@@ -62,9 +67,7 @@ public final class Timers implements FailureDetector.Affected {
         for (int id : due.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray()) {
             HostedShard shard = hosted.get(id);
             due.clear(Shards.ordinal(id));
-            if (shard != null && shard.tick()) {
-                markDue(id);
-            }
+            restless.set(Shards.ordinal(id), shard != null && shard.tick());
         }
     }
 
@@ -76,6 +79,12 @@ public final class Timers implements FailureDetector.Affected {
 
     @Override
     public void markAllDue() {
-        hosted.all().forEach(shard -> markDue(shard.id));
+        IntStream.range(0, hosted.ordinals()).filter(ordinal -> !test(ordinal, Row::restsOnItsLeader))
+                .forEach(due::set);
+    }
+
+    private boolean test(int ordinal, Predicate<Row> question) {
+        Row row = hosted.row(Shards.ofOrdinal(ordinal));
+        return row != null && question.test(row);
     }
 }
