@@ -16,6 +16,9 @@ public interface Backlog {
     /** Whether the member counts in no quorum yet. */
     boolean isLearner();
 
+    /** Whether the member is a recovered voter that has fallen behind, and that commits do not wait for. */
+    boolean isStraggler();
+
     /** Whether nothing commits without the member, which has kept its data, and could count once it has caught up. */
     boolean wouldRestoreMajority();
 

@@ -211,6 +211,11 @@ final class Progress implements Backlog {
     }
 
     @Override
+    public boolean isStraggler() {
+        return recoveredId != 0 && replica.shard != Shards.DIRECTORY && !isLearner() && !isNeededToCommit();
+    }
+
+    @Override
     public boolean wouldRestoreMajority() {
         RecoveryStatus least = owner.passOver.isNeeded() ? RecoveryStatus.UNVERIFIED : RecoveryStatus.VOUCHED;
         return incarnation != null && incarnation.recoveryStatus().compareTo(least) >= 0 && isNeededToCommit();

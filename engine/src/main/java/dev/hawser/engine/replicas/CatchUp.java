@@ -24,6 +24,9 @@ import java.util.function.Predicate;
  *
  * <p>Shards that are behind together go through the log together, oldest entries first, so that the entries of one
  * flush are read while they are in the cache.
+ *
+ * <p>A member that is too slow for the live stream falls behind on hundreds of shards at once. Copying costs several times
+ * what that stream does, so the budget then pays for all of it, and the shards return to the stream one by one.
  */
 public final class CatchUp {
     private static final int SHARDS_PER_SLICE = 16;
@@ -36,20 +39,23 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 4;
     /** A shard that has waited long has grown much, which must not all be sent at once. */
     private static final int MOST_FREE_SLICES = 16;
+    /** A member that has fallen behind on more shards than this is slow, and has not just missed a frame. */
+    private static final int CROWD = 32;
     /** What a shard's read counts as at least. */
     private static final int LEAST_READ_BYTES = 2048;
 
     /**
      * @param after the time of the entry before, if this goes on from another slice, and otherwise 0
      * @param since the log's growth after this index has yet to be made up for
+     * @param crowded whether it is one of a slow member's many
      */
-    private record Waiting(Backlog backlog, Lane lane, long after, long since, long number) {}
+    private record Waiting(Backlog backlog, Lane lane, long after, long since, long number, boolean crowded) {}
 
     /** A backlog as it was when its read began. */
     private record Read(Waiting waiting, int shard, long from, long last, long pastTerm, boolean shared) {
         /** How many of so many entries only keep pace with the shard's appends. */
         long keepingPace(long entries) {
-            return Math.min(entries, last - waiting.since);
+            return waiting.crowded ? 0 : Math.min(entries, last - waiting.since);
         }
 
         long sinceAfter(long entries) {
@@ -118,19 +124,34 @@ public final class CatchUp {
     /** Moves a waiting backlog to the lane that it now belongs in. */
     void reconsider(Backlog backlog) {
         Waiting was = waiting.get(backlog);
-        if (was != null && was.lane.urgency != backlog.urgency()) {
+        if (was != null && was.lane.urgency != urgency(backlog, isCrowded(backlog))) {
             enqueue(take(was).backlog, was.after, was.since);
         }
     }
 
+    private boolean isCrowded(Backlog backlog) {
+        return queued(Urgency.BLOCKING, backlog.node()) + queued(Urgency.REDUNDANCY, backlog.node()) > CROWD
+                && backlog.isStraggler();
+    }
+
+    private int queued(Urgency urgency, int node) {
+        Lane lane = lanes.get(new Route(urgency, node));
+        return lane == null ? 0 : lane.queue.size();
+    }
+
+    private static Urgency urgency(Backlog backlog, boolean crowded) {
+        return crowded ? Urgency.REDUNDANCY : backlog.urgency();
+    }
+
     private void enqueue(Backlog backlog, long after, long since) {
-        Lane lane = lanes.computeIfAbsent(new Route(backlog.urgency(), backlog.node()),
+        boolean crowded = isCrowded(backlog);
+        Lane lane = lanes.computeIfAbsent(new Route(urgency(backlog, crowded), backlog.node()),
                 route -> new Lane(route, loop.platform.random().nextLong()));
         if (lane.inFlight() == 0 && loop.now() - lane.activeAt > loop.timeouts.request()) {
             // The way may have grown longer since the last copy.
             lane.way = new SliceWindow();
         }
-        Waiting added = new Waiting(backlog, lane, after, since, queued++);
+        Waiting added = new Waiting(backlog, lane, after, since, queued++, crowded);
         lane.queue.add(added);
         waiting.put(backlog, added);
         convoys.join(backlog);
@@ -217,7 +238,7 @@ public final class CatchUp {
 
     /** Starts the read of one slice, and returns a deposit for it. */
     private long start(Lane lane) {
-        boolean newest = ++lane.started % NEWEST_EVERY == 0;
+        boolean newest = ++lane.started % NEWEST_EVERY == 0 || (!lane.queue.isEmpty() && lane.queue.getLast().crowded);
         List<Read> reads = new ArrayList<>();
         int shards = shardsPerSlice(lane);
         while (reads.size() < shards && !lane.queue.isEmpty()) {

@@ -140,6 +140,7 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.RunRepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RepairResponse(batch.shard(), batch));
             sent(boot, to, new Message.VoteRefusal(batch.shard(), batch.first().term(), liar.node));
+            sent(boot, to, new Message.Resign(batch.shard(), batch.first().term(), to));
             sent(boot, to, new Message.PassOver(batch.shard(), batch.first().term()));
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
