@@ -169,6 +169,20 @@ public final class Boot implements Platform {
             // Its threads wake in any order.
             whilePaused.forEach(task -> later(dice.nextLong(MILLI), task));
             whilePaused.clear();
+            if (!pause) {
+                later(MILLI / 2, this::readSockets);
+            }
+        }
+    }
+
+    /** Takes the frames that came during a pause. */
+    private void readSockets() {
+        for (Machine other : world.machines()) {
+            Boot sender = other.boot();
+            Wire wire = sender == null ? null : sender.wires.get(node());
+            if (wire != null) {
+                wire.deliver();
+            }
         }
     }
 

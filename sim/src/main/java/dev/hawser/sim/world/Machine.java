@@ -266,6 +266,9 @@ public final class Machine {
     public void choke(long rate) {
         world.trace(() -> this + (rate == 0 ? " sends freely" : " sends " + rate + " bytes a second"));
         bytesPerSecond = rate;
+        if (rate == 0 && boot != null) {
+            boot.wires.values().forEach(Wire::unchoke);
+        }
     }
 
     /** Pauses its process again and again, as a CPU quota does. Returns what ends that. */

@@ -51,6 +51,19 @@ final class Wire {
         world.scheduler.after(delay, this::deliver);
     }
 
+    /** The sender is no longer choked, so the frames that wait leave at the usual speed. */
+    void unchoke() {
+        if (freeAt > world.scheduler.now()) {
+            freeAt = world.scheduler.now();
+            long delay = world.network.delay(from, to);
+            for (int left = frames.size(); left > 0; left--) {
+                InFlight next = frames.removeFirst();
+                frames.add(new InFlight(Math.min(next.arrivesAt, freeAt + delay), next.frame, next.bytes));
+            }
+            world.scheduler.after(delay, this::deliver);
+        }
+    }
+
     void deliver() {
         while (!frames.isEmpty() && frames.getFirst().arrivesAt <= world.scheduler.now() && to.isAlive()
                 && !to.isPaused() && world.network.carries(from.machine, to.machine) && !to.engine().backlogged()) {

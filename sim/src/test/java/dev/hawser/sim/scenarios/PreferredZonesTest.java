@@ -68,26 +68,33 @@ class PreferredZonesTest {
 
     @Test
     void aDistantZoneLeadsOnlyIfItIsPreferredAndThenUntilItCannotSend() {
-        WideLoad.play(SHAPE, (s, load) -> {
-            s.network.spreadOver(Map.of(s.c, 1, s.d, 1, s.e, 2), 5 * MILLI, 70 * MILLI, 70 * MILLI);
-            load.run(3);
-            assertEquals(0, load.led(s.e));
-            prefer(s, s.e);
-            load.run(8);
-            assertEquals(SHARDS, load.led(s.e));
-            assertEquals(0, load.movesIn(5));
-            s.e.choke(50_000);
-            load.run(3);
-            assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
-            load.run(2);
-            long slowest = load.run(2);
-            KnownBug.shows("of which the distance",
-                    () -> assertTrue(slowest < 300, slowest + " ms, of which the distance is 70"));
-            s.e.choke(5_000);
-            load.run(6);
-            assertEquals(0, load.led(s.e));
-            s.e.choke(0);
-        });
+        WideLoad.play(SHAPE, PreferredZonesTest::preferAndChokeADistantZone);
+    }
+
+    @Test
+    void onSomeSeedsItKeepsMoreThanItCanSend() {
+        KnownBug.shows("its links can carry",
+                () -> Stage.play(20, SHAPE, s -> preferAndChokeADistantZone(s, new WideLoad(s))));
+    }
+
+    private static void preferAndChokeADistantZone(Stage s, WideLoad load) {
+        s.network.spreadOver(Map.of(s.c, 1, s.d, 1, s.e, 2), 5 * MILLI, 70 * MILLI, 70 * MILLI);
+        load.run(3);
+        assertEquals(0, load.led(s.e));
+        prefer(s, s.e);
+        load.run(8);
+        assertEquals(SHARDS, load.led(s.e));
+        assertEquals(0, load.movesIn(5));
+        s.e.choke(50_000);
+        load.run(3);
+        assertTrue(load.led(s.e) <= 2, "it keeps no more than its links can carry");
+        load.run(2);
+        long slowest = load.run(2);
+        assertTrue(slowest < 300, slowest + " ms for what its links can carry; the distance is 70");
+        s.e.choke(5_000);
+        load.run(6);
+        assertEquals(0, load.led(s.e));
+        s.e.choke(0);
     }
 
     /** As with a wrong MTU: appends no longer reach it, and a link to it works until it is given a large message. */
