@@ -122,7 +122,7 @@ public final class Archiver {
             case Message.BasePart part -> trimming.installer.peers.onPart(shard, from, part.bytes());
             case Message.KeptRequest request -> trimming.earlierSkips.onRequest(shard, from, request.readThrough());
             case Message.Kept answer -> trimming.earlierSkips.onAnswer(shard, from, answer);
-            case Message.ReadBack news -> trimming.readBack.onNews(shard, from, news);
+            case Message.ReadBack news -> trimming.readBack.onNews(shard, news);
         }
         return null;
     }

@@ -145,8 +145,8 @@ final class ReadBackIndex {
         want(shard, entry);
     }
 
-    void onNews(HostedShard shard, int from, Message.ReadBack news) {
-        (news.again() ? second : first).onNews(shard, from, news);
+    void onNews(HostedShard shard, Message.ReadBack news) {
+        (news.again() ? second : first).onNews(shard, news);
     }
 
     /** What was read in the old place says nothing of the new one. */

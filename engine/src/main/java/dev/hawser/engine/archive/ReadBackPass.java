@@ -2,7 +2,6 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.shard.ReadBack;
 import dev.hawser.archive.volume.VolumeBuffer;
-import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -148,12 +147,11 @@ final class ReadBackPass {
     }
 
     /** News that leaves a gap, or that is lost, only makes this node read for itself. */
-    void onNews(HostedShard shard, int from, Message.ReadBack news) {
-        RaftLog log = shard.replica.log();
-        ArchiveCertificate newest = log.archived();
+    void onNews(HostedShard shard, Message.ReadBack news) {
+        ArchiveCertificate newest = shard.replica.log().archived();
         long known = through(shard);
         long end = news.end().index();
-        if (newest == null || log.configuration().member(from) == null || news.after() > known || end <= known
+        if (newest == null || news.after() > known || end <= known
                 || end > newest.through()) {
             return;
         }
