@@ -42,11 +42,11 @@ In a profile of the three seconds around a kill, with five nodes on three cores,
 News of any node ran all 4,096 timers before the first vote was asked for, and the 600 replicas that waited for their turn to stand then ran every 10 ms.
 Now only the dead leader's followers and the node's own leaders run, and a waiting replica sleeps until its time.
 
-These are the slowest appends, in ms, on five one-core nodes at 2,000 a second. Each run had a freeze, and a kill 11 s later. The builds differ in much else, so this is not the change's own gain.
+These are the slowest appends, in ms, on five one-core nodes at 2,000 a second. There were two runs of each build, in turn. Each had a freeze, and a kill 11 s later. The builds differ in much else, so this is not the change's own gain.
 
 | | Target | `dd38d47e` | After |
 |---|---|---|---|
-| Frozen | 600 | 647 | 778 |
-| Killed | 150 | 362 | 283 |
+| Frozen | 600 | 647, 823 | 778, 639 |
+| Killed | 150 | 362, 287 | 283, 178 |
 
 **Both targets are missed.** A node that is cut off was not measured.
