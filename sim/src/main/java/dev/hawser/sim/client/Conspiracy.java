@@ -53,7 +53,7 @@ public final class Conspiracy {
     }
 
     private void actAgainst(Machine liar) {
-        switch (dice.nextInt(5)) {
+        switch (dice.nextInt(7)) {
             case 0 -> operator.order(Change.RemoveNode.byForce(liar.node));
             case 1 -> operator.rotateKeys(List.of(liar.node));
             case 2 -> operator.revokeKey(liar);

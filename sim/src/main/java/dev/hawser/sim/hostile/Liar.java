@@ -131,7 +131,7 @@ public final class Liar implements Watcher {
         };
     }
 
-    /** Repairs, refusals, standing aside, archiving and roll calls are rare in an honest run, so they are made up from the log. */
+    /** Repairs, refusals, resignations, standing aside, archiving and roll calls are rare in an honest run, so they are made up from the log. */
     @Override
     public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
@@ -142,6 +142,7 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.VoteRefusal(batch.shard(), batch.first().term(), liar.node));
             sent(boot, to, new Message.Resign(batch.shard(), batch.first().term(), to));
             sent(boot, to, new Message.PassOver(batch.shard(), batch.first().term()));
+            sent(boot, to, new Message.Resign(batch.shard(), batch.first().term(), 0));
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
             claimArchived(boot, to, batch);
