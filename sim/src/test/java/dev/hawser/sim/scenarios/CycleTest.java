@@ -21,7 +21,7 @@ class CycleTest {
     private static final Shape BUSY = new Shape(5, 5, 10, 200 * MICRO, 20 * MICRO, 64,
             Settings.DEFAULT_REPAIR_GRACE_MILLIS, false, true, false);
 
-    /** A block waits half a pause for a sync of 2.1 ms. If its ack then waited for the next flush, it would take 5.5 in all. */
+    /** From taking to acking is then about 3 ms. It is 3.7 if the ack waits for the next flush. */
     @Test
     void aBlockIsAckedAsSoonAsItsSlowSyncEnds() {
         WideLoad.play(BUSY, (s, load) -> {
@@ -48,7 +48,7 @@ class CycleTest {
                 }
             });
             load.run(1);
-            assertTrue(waits.getCount() > 200 && waits.getAverage() < 4 * MILLI, waits::toString);
+            assertTrue(waits.getCount() > 200 && waits.getAverage() < 3350 * MICRO, waits::toString);
         });
     }
 }
