@@ -136,7 +136,7 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         lostTenants = new LostTenants(shards, sync);
         shards.keepLogsWhile(lostTenants::isSearchDue);
-        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants);
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));

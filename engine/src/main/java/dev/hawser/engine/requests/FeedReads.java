@@ -10,7 +10,6 @@ import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ids.Id128;
@@ -37,11 +36,11 @@ final class FeedReads {
     private final ShardSet set;
     private final Loop loop;
     private final Reads reads;
-    private final LostTenants lostTenants;
+    private final LostTokens lostTokens;
     private final Map<HostedShard, FeedWaits> waits = new HashMap<>();
 
-    FeedReads(ShardSet set, Reads reads, LostTenants lostTenants) {
-        this.lostTenants = lostTenants;
+    FeedReads(ShardSet set, Reads reads, LostTokens lostTokens) {
+        this.lostTokens = lostTokens;
         this.set = set;
         this.reads = reads;
         loop = set.loop;
@@ -60,7 +59,7 @@ final class FeedReads {
         }
         Token token = tokenOf(feed, tenant == null ? null : tenant.id());
         if (token == null && tenant != null) {
-            return Objects.requireNonNullElse(lostTenants.lossOf(tenant, feed.token()), Pages.BAD_TOKEN);
+            return Objects.requireNonNullElse(lostTokens.lossOf(tenant, feed.token()), Pages.BAD_TOKEN);
         }
         return token == null || token.shard() != feed.shard()
                 ? Pages.BAD_TOKEN

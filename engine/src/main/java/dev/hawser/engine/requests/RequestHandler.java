@@ -11,7 +11,6 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
-import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.replicas.ShardsView;
@@ -55,7 +54,7 @@ public final class RequestHandler {
     private final Directory directory;
     private final DirectoryFreshness freshness;
     private final DirectoryReads directoryReads;
-    private final LostTenants lostTenants;
+    private final LostTokens lostTokens;
     private final Reads reads;
     private final FeedReads feeds;
     private final Admission admission;
@@ -64,15 +63,15 @@ public final class RequestHandler {
     private volatile boolean diskStuck;
 
     public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads,
-            LostTenants lostTenants) {
-        this.lostTenants = lostTenants;
+            LostTokens lostTokens) {
+        this.lostTokens = lostTokens;
         this.loop = loop;
         this.shards = shards;
         directory = loop.directory;
         this.freshness = freshness;
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
-        feeds = new FeedReads(shards, reads, lostTenants);
+        feeds = new FeedReads(shards, reads, lostTokens);
         admission = new Admission(shards.fairQueue, loop.now());
     }
 
@@ -330,7 +329,7 @@ public final class RequestHandler {
         }
         Token token = read.token() == null ? null : Token.decode(read.token(), loop.cluster(), tenant.id());
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
-            return Objects.requireNonNullElse(lostTenants.lossOf(tenant, read.token()), Pages.BAD_TOKEN);
+            return Objects.requireNonNullElse(lostTokens.lossOf(tenant, read.token()), Pages.BAD_TOKEN);
         }
         Reply.Failure lost = token == null ? null : Lineage.lossOf(directory.eras(), token);
         if (lost != null) {
