@@ -113,6 +113,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Atomic appends and key delimiters](atomic-appends.md), and [the batch call](batch-call.md)
 - [An index that may be far larger than memory](small-index.md)
 - [A block from socket to disk](flat-blocks.md), [one row for each replica](rows.md), and [when to send, ack and pause](the-cycle.md)
+- [The leader's path, from the socket to the proposal and from the commit to the reply](leader-path.md)
 - [What limits the flat path on separate machines](flat-path-on-separate-machines.md)
 - [A feed pays for what it asks for](narrow-feeds.md), [readers of thousands of shards](wide-feeds.md), and [their lag](position-lag.md)
 - [One index past which nobody trims](read-back-index.md), and [volumes by tenant and stream](volumes-by-tenant.md)

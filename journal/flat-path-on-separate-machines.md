@@ -30,3 +30,16 @@ With events of 64 bytes, Hawser served 120,000 a second at 18 to 21 / 67 to 75.
 - **Wrong guess: the loop would fill first.** It never passed 0.8 of a core.
 - **One slow follower makes a cliff.** Whenever appends were refused and we read the logs, leaders were copying a backlog to the server that had lost the most time. The other four were a majority, and had idle time.
   After an overload, that went on at 70,000 a second.
+
+## On one large machine
+
+Five nodes shared 32 cores, at 100,000 appends a second with no reads and files in memory. `dd38d47e` and `b8c67c3e` ran in turn, three times, for 7 measured seconds after 14 of warm-up.
+The host took time from the first run of `dd38d47e`, which also refused appends.
+
+| | `dd38d47e`: µs an append | p99, ms | `b8c67c3e`: µs an append | p99, ms |
+|---|---|---|---|---|
+| Flat | 178, 126, 115 | missed, 19, 16 | 117, 111, 109 | 14, 15, 14 |
+| Skewed | 184, 128, 113 | missed, 18, 16 | 119, 108, 108 | 60, 13, 13 |
+
+**Wrong guess: what a one-core node saves, a large one saves too.** The two quiet pairs give 0.84 to 0.96 of the CPU, and the target is 0.6. All profiles that guided the work were of one-core nodes.
+A large node has more threads and flushes twice as often. It has not been profiled since the change, and that is the next step.
