@@ -23,22 +23,28 @@ class SimulationTest {
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromiseAndReachesEveryRarePath() {
+        // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
+        Set<Landmark> missed = EnumSet.complementOf(
+                EnumSet.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
+                        Landmark.RUN_SPLIT));
         // Few seeds have real clients or a thief, and a lie succeeds in one of three or four, so those go twice as far.
-        List<Simulation.Result> results = IntStream.rangeClosed(1, 2 * SEEDS).parallel()
-                .filter(seed -> seed <= SEEDS || seed % Simulation.CLIENT_SHARE == 0
-                        || seed % Simulation.CLIENT_SHARE == Simulation.THIEFS_SEED)
-                .mapToObj(seed -> Simulation.run(seed, null)).toList();
-        Set<Landmark> missed = EnumSet.allOf(Landmark.class);
-        for (Simulation.Result result : results) {
+        runAndCrossOff(IntStream.rangeClosed(1, 2 * SEEDS).filter(seed -> seed <= SEEDS
+                || seed % Simulation.CLIENT_SHARE == 0 || seed % Simulation.CLIENT_SHARE == Simulation.THIEFS_SEED),
+                missed);
+        // Any change to the product changes every run, so which seeds reach a rare path is luck. These must all pass too.
+        for (int from = 2 * SEEDS; from < 5 * SEEDS && !missed.isEmpty(); from += SEEDS) {
+            runAndCrossOff(IntStream.rangeClosed(from + 1, from + SEEDS), missed);
+        }
+        assertEquals(Set.of(), missed);
+    }
+
+    private static void runAndCrossOff(IntStream seeds, Set<Landmark> missed) {
+        for (Simulation.Result result : seeds.parallel().mapToObj(seed -> Simulation.run(seed, null)).toList()) {
             if (result.failure() != null) {
                 throw new AssertionError("replay it with sim/run --trace " + result.seed(), result.failure());
             }
             missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
         }
-        // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
-        missed.removeAll(
-                Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED, Landmark.RUN_SPLIT));
-        assertEquals(Set.of(), missed);
     }
 
     /** https://github.com/etcd-io/etcd/issues/14303: after a restore, readers past the lost end got no error. */
