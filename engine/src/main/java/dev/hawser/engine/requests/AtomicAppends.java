@@ -26,7 +26,7 @@ import java.util.Objects;
 
 /**
  * Decides one shard's atomic appends. Unlike a plain append, one is never cut down to its new events: either none of its ids
- * is stored, or one entry holds them all. See journal/atomic-appends.md.
+ * is stored, or one earlier append stored them all. See journal/atomic-appends.md.
  */
 final class AtomicAppends {
     private final Appends appends;
@@ -117,7 +117,7 @@ final class AtomicAppends {
         return Objects.requireNonNull(part.lookup).version();
     }
 
-    /** Away from the loop. One of the ids of {@code repeating} is stored, so a retry must be all in the entry that has its first. */
+    /** Away from the loop. One of the ids of {@code repeating} is stored, so a retry must be all in the append that has its first. */
     private Reply compare(History history, PendingAtomic atomic, UnsequencedAppend repeating) {
         long index = history.findEvent(shard.id, repeating.streamKey(), repeating.eventKeys().getFirst(),
                 repeating.eventIds().getFirst());
@@ -125,10 +125,7 @@ final class AtomicAppends {
             return overlap(repeating, repeating, 0);
         }
         Entry entry = Pages.entry(history, shard.id, index);
-        Map<Id128, StoredEvent> stored = new HashMap<>();
-        Iterator<StoredEvent> events = entry.events().iterator();
-        entry.body().sections()
-                .forEach(section -> section.unsequenced().eventKeys().forEach(key -> stored.put(key, events.next())));
+        Map<Id128, StoredEvent> stored = appendHolding(entry, repeating.eventKeys().getFirst());
         if (!stored.containsKey(repeating.eventKeys().getFirst())) {
             throw new DamagedException(shard.id, 0);
         }
@@ -151,6 +148,23 @@ final class AtomicAppends {
         }
         set.loop.counters.add(Counters.Kind.DUPLICATES, 1);
         return new Reply.Atomic(versions, proposer.token(entry.position(), repeating.tenantId()), true);
+    }
+
+    /** The events, by key, of the append that stored {@code eventKey}. The other sections of a packed entry are other appends. */
+    private static Map<Id128, StoredEvent> appendHolding(Entry entry, Id128 eventKey) {
+        boolean isOneAppend = entry.body() instanceof EventsBody body && body.atomic();
+        Map<Id128, StoredEvent> stored = new HashMap<>();
+        Iterator<StoredEvent> events = entry.events().iterator();
+        for (EventBatch section : entry.body().sections()) {
+            boolean belongs = isOneAppend || section.unsequenced().eventKeys().contains(eventKey);
+            for (Id128 key : section.unsequenced().eventKeys()) {
+                StoredEvent event = events.next();
+                if (belongs) {
+                    stored.put(key, event);
+                }
+            }
+        }
+        return stored;
     }
 
     private static Reply overlap(UnsequencedAppend repeating, UnsequencedAppend apart, int event) {

@@ -8,6 +8,7 @@ import dev.hawser.api.StreamAppend;
 import dev.hawser.api.StreamHead;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -83,7 +84,7 @@ final class Atomicity extends Check {
         boolean whole = stored.stream().map(each -> each.event().withMetadata(null)).toList()
                 .equals(atomic.appends().stream().flatMap(part -> part.events().stream())
                         .map(event -> event.withMetadata(null)).toList())
-                && stored.stream().mapToLong(StoredEvent::index).distinct().count() == 1;
+                && stored.stream().mapToLong(StoredEvent::index).distinct().count() == 1 && isOneAppend(atomic, stored);
         require(switch (reply) {
             case Reply.Atomic done -> whole && isResultOf(atomic, stored, done);
             case Reply.Failure failure when failure.code() == ErrorCode.ID_CONFLICT -> !whole && !stored.isEmpty();
@@ -96,6 +97,17 @@ final class Atomicity extends Check {
             }
             default -> reply instanceof Reply.Failure;
         }, () -> call + " gives " + reply + ", and the log has " + stored);
+    }
+
+    /** For events of one entry. Each section of a packed entry is an append of its own. */
+    private boolean isOneAppend(Request.Atomic atomic, List<StoredEvent> stored) {
+        Entry entry = history.log(Objects.requireNonNull(history.shardOf(atomic)))
+                .get((int) stored.getFirst().index() - 1).entry;
+        return (entry.body() instanceof EventsBody body && body.atomic()) || entry.body().sections().stream()
+                .anyMatch(section -> stored.stream()
+                        .allMatch(each -> each.stream().equals(section.unsequenced().stream())
+                                && each.version() >= section.firstVersion()
+                                && each.version() <= section.lastVersion()));
     }
 
     private boolean isResultOf(Request.Atomic atomic, List<StoredEvent> stored, Reply.Atomic done) {

@@ -40,6 +40,20 @@ class PackedBatchesTest {
     }
 
     @Test
+    void anAtomicAppendCanRepeatOneOfThemButNotTwo() {
+        Stage.play(s -> {
+            StreamAppend debit = append("debit", "1", 9);
+            StreamAppend credit = append("credit", "1", 9);
+            List<Reply> results = results(s, List.of(debit, credit));
+            assertEquals(results.getFirst(), results.getLast(), "they share an entry");
+
+            Stage.assertRefused(s.ask(s.a, new Request.Atomic(s.key, Stage.TENANT, List.of(debit, credit))),
+                    ErrorCode.ID_CONFLICT);
+            assertTrue(s.ask(s.a, new Request.Atomic(s.key, Stage.TENANT, List.of(credit))).duplicate());
+        });
+    }
+
+    @Test
     void aRepeatOrAConflictAmongThemHoldsUpOnlyItsOwnStream() {
         Stage.play(s -> {
             List<Reply> results = results(s, List.of(append("a", "1", 9), append("b", "1", 9), append("a", "1", 9),
