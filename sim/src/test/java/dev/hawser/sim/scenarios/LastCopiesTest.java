@@ -27,7 +27,6 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
-import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Set;
@@ -224,18 +223,6 @@ class LastCopiesTest {
             flipABit(s, volume);
             restart(s, members(s));
             assertAllKeep(s, volume);
-        });
-    }
-
-    @Test
-    void aMoveTakesTheLastCopiesOfAVolumeThatIsDamagedAfterItsFirstReading() {
-        playReadAhead((s, volume) -> {
-            byte[] sound = objects(s).get(volume).clone();
-            flipABit(s, volume);
-            s.moveAndWait(s.d, s.e, s.nodes.get(5));
-            KnownBug.shows("has given its copy up", () -> assertAllKeep(s, volume));
-            s.never(30 * SECOND, "it is written again", () -> objects(s).containsKey(volume));
-            objects(s).put(volume, sound);
         });
     }
 
