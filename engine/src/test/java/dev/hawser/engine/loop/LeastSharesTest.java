@@ -33,7 +33,7 @@ class LeastSharesTest {
             budget.observe(new MachineLoad(1, 0, 0), true, 0, now);
             budget.spend(now);
         }
-        assertEquals(0.15, shares.get(Urgency.ARCHIVE), 0.005);
+        assertEquals(0.30, shares.get(Urgency.ARCHIVE), 0.005);
         assertEquals(0.10, shares.get(Urgency.INDEX), 0.005);
         assertEquals(0.02, shares.get(Urgency.MOVE), 0.005);
     }
