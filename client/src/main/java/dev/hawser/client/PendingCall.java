@@ -41,8 +41,10 @@ final class PendingCall {
     int leaseTries;
     /** Whether the seeds have had their chance to prove routes, which an operator's call can do without. */
     boolean heardSeeds;
-    /** For a lookup, or a request that older nodes do not know, those that have refused it. */
+    /** For a lookup, the nodes that have refused it. */
     List<Integer> refusedBy = List.of();
+    /** The nodes that are too old to know the request. */
+    List<Integer> unknownTo = List.of();
     /** For a lookup, the head under which it asks for a proof. */
     @Nullable
     DirectoryHead head;

@@ -369,7 +369,7 @@ final class Router implements NodeChannel.Observer {
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, BEHIND -> true;
             case UNAVAILABLE -> !failure.equals(Reply.Failure.UNKNOWN_REQUEST)
-                    || refusals(channel, call) < routingTable.candidates(call).size();
+                    || unknowing(channel, call) < routingTable.candidates(call).size();
             case OUTCOME_UNKNOWN -> call.repeatable();
             default -> needsAnotherOpinion(channel, call);
         };
@@ -414,8 +414,18 @@ final class Router implements NodeChannel.Observer {
 
     /** Counts the channel's node among those that have refused the call. */
     private static int refusals(NodeChannel channel, PendingCall call) {
-        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(channel.node())).distinct().toList();
+        call.refusedBy = including(call.refusedBy, channel);
         return call.refusedBy.size();
+    }
+
+    /** Counts it among those that are too old for the request. They have not judged it, so they second no refusal. */
+    private static int unknowing(NodeChannel channel, PendingCall call) {
+        call.unknownTo = including(call.unknownTo, channel);
+        return call.unknownTo.size();
+    }
+
+    private static List<Integer> including(List<Integer> nodes, NodeChannel channel) {
+        return Stream.concat(nodes.stream(), Stream.of(channel.node())).distinct().toList();
     }
 
     private void moveOn(PendingCall call, int from, int hint) {

@@ -15,8 +15,10 @@ import dev.hawser.api.StoredEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -170,6 +172,16 @@ class HawserClientTest extends ClientFixture {
             throw new AssertionError("the application's bug");
         });
         assertEquals(1, client.append("t", "s", event("a")).version());
+    }
+
+    @Test
+    void aNodeThatIsTooOldForALookupDoesNotSecondALiarsRefusal() {
+        Queue<Reply> refusals = new ConcurrentLinkedQueue<>(
+                List.of(Reply.Failure.UNKNOWN_REQUEST, refusal(ErrorCode.FORBIDDEN)));
+        hurried();
+        cluster.script = (node, request) -> request instanceof Request.Locate ? refusals.poll() : null;
+        assertFalse(client.send(new Request.Locate(MockCluster.KEY, "t")).join() instanceof Reply.Failure);
+        assertEquals(0, refusals.size());
     }
 
     @Test
