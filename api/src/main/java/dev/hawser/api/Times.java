@@ -2,9 +2,7 @@ package dev.hawser.api;
 
 import dev.hawser.wire.EventEncoding;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.time.temporal.TemporalAccessor;
 
 /** Times that callers give as text. {@link Instant#toString} writes them back. */
 public final class Times {
@@ -18,11 +16,12 @@ public final class Times {
         Instant time;
         try {
             String iso = text.replace(' ', 'T');
-            TemporalAccessor parsed = DateTimeFormatter.ISO_INSTANT.parse(iso);
-            // ISO_INSTANT takes the hour 24. The stricter formatter refuses that, but leap seconds too.
-            time = Instant.from(parsed.query(DateTimeFormatter.parsedLeapSecond())
-                    ? parsed
-                    : DateTimeFormatter.ISO_OFFSET_DATE_TIME.parse(iso));
+            time = Instant.parse(iso);
+            // Instant takes the hour 24. The formatters that refuse it refuse leap seconds too.
+            int hour = iso.indexOf(':') - 2;
+            if (iso.startsWith("24", hour)) {
+                throw new DateTimeParseException("RFC 3339 has no hour 24", iso, hour);
+            }
         } catch (DateTimeParseException e) {
             throw new IllegalArgumentException(what + " must be a time in RFC 3339 with its offset, such as"
                     + " 2026-03-01T09:30:00Z or 2026-03-01T10:30:00.25+01:00", e);
