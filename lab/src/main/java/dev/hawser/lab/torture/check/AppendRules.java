@@ -47,10 +47,22 @@ final class AppendRules {
                 checkVersionConflict(append);
             } else if (call.failedWith(ErrorCode.ID_CONFLICT)) {
                 checkIdConflict(append);
+            } else if (call.failedWith(ErrorCode.SKIPPED)) {
+                checkSkipped(append);
             } else if (!call.inconclusive() && !call.failedWith(ErrorCode.MISROUTED)
-                    && !call.failedWith(ErrorCode.FROZEN) && !call.failedWith(ErrorCode.SKIPPED)) {
+                    && !call.failedWith(ErrorCode.FROZEN)) {
                 violations.add(Rule.WRONG_REFUSAL, append);
             }
+        }
+    }
+
+    /** The append that its batch put before it on this stream must have failed, in the same call. */
+    private void checkSkipped(Line.Append append) {
+        Call call = append.call();
+        String earlierId = log.earlierInBatch.get(append.items().getFirst().id());
+        if (earlierId == null || log.attemptsWith(earlierId).stream().map(Line.Append::call).noneMatch(
+                earlier -> !earlier.ok() && earlier.source() == call.source() && earlier.start() == call.start())) {
+            violations.add(Rule.WRONG_REFUSAL, "no failure came before it in a batch:", append);
         }
     }
 

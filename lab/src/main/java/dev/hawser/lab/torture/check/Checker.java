@@ -58,6 +58,7 @@ public final class Checker {
                     read.page().events().forEach(event -> gather(event, read.stream(), read.call()));
                 }
             }
+            case Line.Follows pair -> log(pair.stream()).earlierInBatch.put(pair.id(), pair.earlierId());
             case Line.Lookup lookup -> gatherLookup(lookup);
             case Line.Feed feed -> feed.events().forEach(event -> gather(event, feed));
             case Line.Handled batch -> batch.events().forEach(event -> gather(event,

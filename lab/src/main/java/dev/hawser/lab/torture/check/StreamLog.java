@@ -36,6 +36,8 @@ final class StreamLog {
     final StreamName name;
     final Timeline timeline;
     final List<Line.Append> appends = new ArrayList<>();
+    /** For the first id of an append in a batch, the last id of the stream's append before it. */
+    final Map<String, String> earlierInBatch = new HashMap<>();
     final List<Line.Read> reads = new ArrayList<>();
     final NavigableMap<Long, Slot> slots = new TreeMap<>();
 
