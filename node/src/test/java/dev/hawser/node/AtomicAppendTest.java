@@ -9,7 +9,6 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.api.StreamHead;
-import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.VersionConflictException;
@@ -19,43 +18,26 @@ import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.api.io.TempDir;
 
-class AtomicAppendTest {
-    @TempDir
-    static Path folder;
-    private static TestCluster cluster;
-    private static HawserClient client;
-
+class AtomicAppendTest extends SharedClusterFixture {
     @BeforeAll
-    static void start() throws IOException {
-        cluster = TestCluster.start(folder, 3, 4);
+    void createTenants() {
         cluster.createTenant("acme", 1);
-        cluster.createTenant("wide", 4);
         cluster.order(new Change.CreateTenant("keyed", new Id128(1, 2), 4, 0, "/"));
-        client = cluster.admin();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
     }
 
     private static StreamAppend item(String stream, long expected, String... ids) {
         return new StreamAppend(stream, expected, Stream.of(ids).map(id -> Event.json(id, "", "1")).toList());
     }
 
-    private static Reply.Atomic append(StreamAppend... items) {
+    private Reply.Atomic append(StreamAppend... items) {
         return client.appendAtomic("acme", List.of(items));
     }
 
@@ -65,7 +47,7 @@ class AtomicAppendTest {
         assertTrue(refusal.getMessage().contains(saying), refusal.getMessage());
     }
 
-    private static List<Long> heads(String... streams) {
+    private List<Long> heads(String... streams) {
         return Stream.of(streams).map(stream -> client.read("acme", stream, ReadOptions.forward()).head()).toList();
     }
 
@@ -115,7 +97,7 @@ class AtomicAppendTest {
     void aMalformedRequestIsRefusedWithTheItemAndTheCause() {
         StreamAppend good = item("d", -1, "x");
 
-        assertRefused(ErrorCode.BAD_REQUEST, "at least one event", AtomicAppendTest::append);
+        assertRefused(ErrorCode.BAD_REQUEST, "at least one event", this::append);
         assertRefused(ErrorCode.BAD_REQUEST, "at least one event", () -> append(StreamAppend.check("d", 0)));
         assertRefused(ErrorCode.BAD_REQUEST, "appends[1]: the stream 'd' is named twice",
                 () -> append(good, item("d", -1, "y")));

@@ -7,42 +7,19 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StreamAppend;
-import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class BatchTest {
-    @TempDir
-    static Path folder;
-    private static TestCluster cluster;
-    private static HawserClient client;
-
-    @BeforeAll
-    static void start() throws IOException {
-        cluster = TestCluster.start(folder, 3, 4);
-        cluster.createTenant("wide", 4);
-        client = cluster.admin();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
+class BatchTest extends SharedClusterFixture {
     private static StreamAppend item(String stream, long expected, String id, String data) {
         return new StreamAppend(stream, expected, List.of(Event.json(id, "", data)));
     }
 
-    private static List<String> outcomes(List<StreamAppend> appends) {
+    private List<String> outcomes(List<StreamAppend> appends) {
         return client.appendBatch("wide", appends).results().stream().map(result -> switch (result) {
             case Reply.Appended appended -> "v" + appended.version();
             case Reply.Failure failure -> failure.code().code() + (failure.version() > 0 ? failure.version() : "");
@@ -50,7 +27,7 @@ class BatchTest {
         }).toList();
     }
 
-    private static List<String> ids(String stream) {
+    private List<String> ids(String stream) {
         return client.read("wide", stream, ReadOptions.forward().withLimit(1000)).events().stream()
                 .map(stored -> stored.event().id()).toList();
     }
@@ -76,7 +53,7 @@ class BatchTest {
                         item("c", -1, "1", "1"), item("c", -1, "1", "2"), item("c", -1, "3", "1"),
                         item("d", -1, "1", "1"), item("d", -1, "1", "1"), item("d", -1, "3", "1"))));
         assertEquals(List.of(List.of("1"), List.of("1"), List.of("1"), List.of("1", "3")),
-                Stream.of("a", "b", "c", "d").map(BatchTest::ids).toList());
+                Stream.of("a", "b", "c", "d").map(this::ids).toList());
     }
 
     @Test
