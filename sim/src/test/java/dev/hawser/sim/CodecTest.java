@@ -107,7 +107,8 @@ class CodecTest {
     }
 
     private static List<StoredEvent> untimed(List<StoredEvent> events) {
-        return events.stream().filter(stored -> stored.event().occurredAt() == null).toList();
+        return events.stream().map(stored -> new StoredEvent(stored.tenant(), stored.stream(), stored.version(),
+                stored.index(), stored.timeMillis(), stored.event().withOccurredAt(null))).toList();
     }
 
     @ParameterizedTest
@@ -115,16 +116,34 @@ class CodecTest {
     void noPrefixOfAnEncodingDecodes(Codec<?> codec) {
         List<?> values = SAMPLES.of(codec.type());
         for (int round = 0; round < 10; round++) {
-            // A field that a later release added at the end may be left out, and only the envelope's length shows that.
-            byte[] bytes = codec.encode(switch (dice.pick(values)) {
-                case Reply.FeedPage page ->
-                    new Reply.FeedPage(untimed(page.events()), page.through(), page.more(), page.anchors());
-                case Reply.Page page ->
-                    new Reply.Page(untimed(page.events()), page.next(), page.head(), page.token(), page.servedBy());
-                case Object other -> other;
-            });
-            IntStream.range(0, bytes.length).forEach(end -> assertNull(codec.check(Arrays.copyOf(bytes, end))));
+            assertNoPrefixDecodes(codec, dice.pick(values));
         }
+        values.stream().filter(value -> earlierForms(value).anyMatch(form -> !form.equals(value))).limit(20)
+                .forEach(page -> assertNoPrefixDecodes(codec, page));
+    }
+
+    private static void assertNoPrefixDecodes(Codec<?> codec, Object value) {
+        byte[] bytes = codec.encode(value);
+        List<byte[]> earlier = earlierForms(value).map(codec::encode).toList();
+        IntStream.range(0, bytes.length).mapToObj(end -> Arrays.copyOf(bytes, end))
+                .filter(prefix -> earlier.stream().noneMatch(form -> Arrays.equals(prefix, form)))
+                .forEach(prefix -> assertNull(codec.check(prefix)));
+    }
+
+    /** A page may end just before a field that a later release added, and only the envelope's length shows that. */
+    private static Stream<Reply> earlierForms(Object value) {
+        return switch (value) {
+            case Reply.FeedPage page -> {
+                Reply.FeedPage first = new Reply.FeedPage(untimed(page.events()), page.through(), page.more(),
+                        page.anchors());
+                yield Stream.of(first, first.in(page.history()), new Reply.FeedPage(first.events(), page.through(),
+                        page.more(), page.anchors(), page.history(), page.breaks()));
+            }
+            case Reply.Page page ->
+                Stream.of(new Reply.Page(untimed(page.events()), page.next(), page.head(), page.token(),
+                        page.servedBy()));
+            default -> Stream.of();
+        };
     }
 
     @Test

@@ -20,6 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 120;
+    /** Reached by one seed in twenty at most. Only these may take further seeds, so no other path grows rare unnoticed. */
+    private static final Set<Landmark> BY_LUCK = Set.of(Landmark.VOUCHED_ELECTION, Landmark.ELECTION_WITHOUT_LOST,
+            Landmark.START_REFUSED, Landmark.REPLICA_MISLED, Landmark.RETIRED_KEY_LIED, Landmark.EX_MEMBER_LIED,
+            Landmark.ROUTES_FORGED);
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromiseAndReachesEveryRarePath() {
@@ -27,15 +31,20 @@ class SimulationTest {
         Set<Landmark> missed = EnumSet.complementOf(
                 EnumSet.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
                         Landmark.RUN_SPLIT));
-        // Few seeds have real clients or a thief, and a lie succeeds in one of three or four, so those go twice as far.
-        runAndCrossOff(IntStream.rangeClosed(1, 2 * SEEDS).filter(seed -> seed <= SEEDS
-                || seed % Simulation.CLIENT_SHARE == 0 || seed % Simulation.CLIENT_SHARE == Simulation.THIEFS_SEED),
+        // Few seeds have real clients or a thief, and a lie succeeds in one of three or four, so those go three times as far.
+        runAndCrossOff(IntStream.rangeClosed(1, 3 * SEEDS).filter(seed -> seed <= SEEDS || hasClientsOrThief(seed)),
                 missed);
+        assertEquals(List.of(), missed.stream().filter(landmark -> !BY_LUCK.contains(landmark)).toList());
         // Any change to the product changes every run, so which seeds reach a rare path is luck. These must all pass too.
         for (int from = 2 * SEEDS; from < 5 * SEEDS && !missed.isEmpty(); from += SEEDS) {
-            runAndCrossOff(IntStream.rangeClosed(from + 1, from + SEEDS), missed);
+            runAndCrossOff(IntStream.rangeClosed(from + 1, from + SEEDS)
+                    .filter(seed -> seed > 3 * SEEDS || !hasClientsOrThief(seed)), missed);
         }
         assertEquals(Set.of(), missed);
+    }
+
+    private static boolean hasClientsOrThief(int seed) {
+        return seed % Simulation.CLIENT_SHARE == 0 || seed % Simulation.CLIENT_SHARE == Simulation.THIEFS_SEED;
     }
 
     private static void runAndCrossOff(IntStream seeds, Set<Landmark> missed) {

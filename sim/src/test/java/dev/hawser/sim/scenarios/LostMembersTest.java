@@ -380,8 +380,11 @@ class LostMembersTest {
                 case CUT_OFF -> {
                 }
             }
+            // A process that ran on may still take itself for the leader of its old term.
             s.never(15 * SECOND, "the old history goes on",
-                    () -> s.replica(emptied).log().committed().index() > committed);
+                    () -> (absence == Absence.STOPPED ? s.anyLeads(away, emptied) : s.anyLeads(emptied))
+                            || Stream.of(away, emptied).map(s::replica).anyMatch(
+                                    replica -> replica != null && replica.log().committed().index() > committed));
         });
     }
 
@@ -434,6 +437,19 @@ class LostMembersTest {
                         new Message.AnnounceTerm(0, 0,
                                 new ElectionCertificate(proof.ballot(), proof.votes(), List.of(forged))));
             }
+        });
+    }
+
+    /** No seal covers the lost members in a vote, so nobody but the voter may deliver it. */
+    @Test
+    void aMemberCannotAddLostMembersToAnothersVote() {
+        Stage.play(s -> {
+            LogPosition end = s.last(s.a);
+            Ballot ballot = new Ballot(0, end.term() + 1, true, s.c.node, 1, end,
+                    s.replica(s.a).log().configuration().electorate());
+            Vote vote = s.forger.vote(s.b.signer(), ballot, new Incarnation(1, RecoveryStatus.UNVERIFIED));
+            s.assertRejected(Rejection.BAD_SIGNATURE, s.d.signer(), s.c,
+                    new Message.VoteResponse(0, ballot, vote, List.of(s.e.node)));
         });
     }
 
