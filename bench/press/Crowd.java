@@ -28,6 +28,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -45,7 +47,8 @@ final class Crowd {
 
     final LongAdder served = new LongAdder();
     final LongAdder overloaded = new LongAdder();
-    final LongAdder otherwiseRefused = new LongAdder();
+    /** By error code or HTTP status. */
+    final Map<String, Long> otherwiseRefused = new ConcurrentHashMap<>();
     final LongAdder closed = new LongAdder();
     private final EventLoopGroup loops = Sockets.loops("hog", 6);
     private final Site site;
@@ -70,7 +73,7 @@ final class Crowd {
                         for (WireReader in = new WireReader(frame.nioBuffer()); in.hasMore();) {
                             in.number();
                             if (Envelopes.readReply(in) instanceof Reply.Failure failure) {
-                                (failure.code() == ErrorCode.OVERLOADED ? overloaded : otherwiseRefused).increment();
+                                refused(failure.code() == ErrorCode.OVERLOADED, failure.code().code());
                                 later++;
                             } else {
                                 served.increment();
@@ -95,7 +98,11 @@ final class Crowd {
                     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
                         if (part instanceof HttpResponse head) {
                             status = head.status().code();
-                            (status < 300 ? served : status == 429 ? overloaded : otherwiseRefused).increment();
+                            if (status < 300) {
+                                served.increment();
+                            } else {
+                                refused(status == 429, String.valueOf(status));
+                            }
                             if ("close".equals(head.headers().get("connection")) && status >= 300) {
                                 context.close();
                             }
@@ -137,6 +144,14 @@ final class Crowd {
             all.writeInt(out.size()).writeBytes(out.array(), 0, out.size());
         }
         return ByteBufUtil.getBytes(all);
+    }
+
+    void refused(boolean asOverloaded, String code) {
+        if (asOverloaded) {
+            overloaded.increment();
+        } else {
+            otherwiseRefused.merge(code, 1L, Long::sum);
+        }
     }
 
     private static void send(Channel channel, int count, Supplier<Request> requests) {

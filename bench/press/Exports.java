@@ -11,7 +11,7 @@ final class Exports {
                     try {
                         export(new Exporter(client, "hog"), counts);
                     } catch (InterruptedException | RuntimeException e) {
-                        counts.otherwiseRefused.increment();
+                        counts.refused(false, "export");
                     }
                 }
             });

@@ -1,3 +1,4 @@
+import dev.hawser.api.ErrorCode;
 import dev.hawser.client.HawserClient;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -27,6 +28,9 @@ final class Press {
         neighbour.run(warmUp);
         boolean failed = false;
         for (String scenario : scenarios) {
+            if (scenario.endsWith("appends")) {
+                site.awaitLead("hog", "sink");
+            }
             Process hog = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(),
                     "--enable-native-access=ALL-UNNAMED", "-Xmx8g", "-XX:ActiveProcessorCount=6", "-cp",
                     dist + "/lib/*", args[5], args[1], args[2], scenario).redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -41,8 +45,11 @@ final class Press {
             hog.waitFor();
             List<String> dead = deadNodes(site);
             boolean served = early + result.failures() == 0;
-            failed |= !dead.isEmpty() || !served;
-            String verdict = !dead.isEmpty() ? "CRASH" + dead : !served ? "REFUSED" : result.inLimit() ? "ok" : "SLOW";
+            // The hog follows no hint, so it presses nothing once node 1 has handed its shard over.
+            boolean missed = String.valueOf(hogGot).contains(ErrorCode.MISROUTED.code());
+            failed |= !dead.isEmpty() || !served || missed;
+            String timing = missed ? "MISSED" : result.inLimit() ? "ok" : "SLOW";
+            String verdict = !dead.isEmpty() ? "CRASH" + dead : !served ? "REFUSED" : timing;
             System.out.printf("%s %s %s failed %d hog %s%n", scenario, verdict, result, early + result.failures(),
                     hogGot);
             if (!dead.isEmpty()) {

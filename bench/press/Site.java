@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 /** The local cluster that {@code run} has made. Node 1 is the one that is pressed. */
 record Site(Path folder, int basePort) {
     static final String HOST = "127.0.0.1";
+    private static final int LEAD_SECONDS = 600;
 
     int clientPort() {
         return basePort + 1;
@@ -57,6 +59,19 @@ record Site(Path folder, int basePort) {
             client.append(tenant, stream, events(events, bytes));
         }
         Files.writeString(folder.resolve(tenant + "." + purpose), stream);
+    }
+
+    /** A node that was slow has handed its shards over. Waits a limited time for node 1 to lead a prepared stream again. */
+    void awaitLead(String tenant, String purpose) throws InterruptedException {
+        Instant deadline = Instant.now().plusSeconds(LEAD_SECONDS);
+        try (HawserClient client = HawserClient.connect(profile(tenant))) {
+            while (!works(() -> client.atNode(1).append(tenant, stream(tenant, purpose), events(1, 1)))) {
+                if (Instant.now().isAfter(deadline)) {
+                    throw new IllegalStateException("node 1 has not taken its shards back in " + LEAD_SECONDS + " s");
+                }
+                Thread.sleep(200);
+            }
+        }
     }
 
     static List<Event> events(int count, int bytes) {
