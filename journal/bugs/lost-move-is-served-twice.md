@@ -24,7 +24,7 @@ These were judged by reading the code. None was built.
 **The cost.** A cluster that has lost a zone and also the directory's majority must start nearly all of that zone's nodes again, on empty folders and at their old addresses, or be restored.
 The loss of a zone alone needs no recovery, and while the directory serves, the rule does not apply.
 
-## What no recovery can rule out
+## What the nodes alone cannot rule out
 
 The rule takes the list of nodes and the size of a replica set from a directory that may lack orders. An operator's lost orders can have changed both. Take three nodes, with C down, and two runs:
 
@@ -35,4 +35,4 @@ B, C and the archive hold the same bytes in both runs, and the same nodes are si
 The far side cannot tell the second run from a plain partition, in which a majority must go on serving. So a command that recovers in the first run has the shard served twice in the second.
 
 Refusing while any node is silent would close the case of the drains, at the price of every recovery that has one machine out of reach. It would not close that of the added nodes: add three, move the shard to them, and let A lose its disk too,
-and every node that anybody knows of answers. Both cases are expected failures in `CutOffNodesTest`. The manual says which nodes to stop after such orders.
+and every node that anybody knows of answers. [The authority's roster](../authority-roster.md) now tells the two runs apart, and `--gone` replaces the restart of a lost zone's nodes.

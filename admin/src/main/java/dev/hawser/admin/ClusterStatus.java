@@ -158,10 +158,6 @@ public final class ClusterStatus {
         return shard(Shards.DIRECTORY).serving() ? SilentNodes.NONE : silentNodes;
     }
 
-    public SilentNodes silentNodes() {
-        return silentNodes;
-    }
-
     /** The silent members of a shard that has lost only a minority of its disks. A recovery must be told to go on without them. */
     public List<Integer> couldStillSave(ShardStatus shard) {
         return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();

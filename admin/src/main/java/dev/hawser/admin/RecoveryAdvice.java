@@ -11,6 +11,6 @@ public final class RecoveryAdvice {
                 + ", where a shard could be served after a move that the other nodes never saw. Start or reconnect "
                 + (silent.nodes().size() == 1 ? "that node" : "at least " + silent.excess() + " of those nodes")
                 + ". If a machine is gone, start its node from its bundle on another, at the same address and with an"
-                + " empty data folder";
+                + " empty data folder, or add `--gone N` to `hawser node vouch --accept-loss`";
     }
 }

@@ -18,6 +18,7 @@ import dev.hawser.client.ClientOptions.Detour;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
@@ -181,6 +182,7 @@ public final class Admin implements AutoCloseable {
     /** In the name of the profile's credential, if the cluster's level has such orders. */
     private byte[] sign(SignedCommand command, Duration patience) {
         Authority authority = authority();
+        secrets.addToRoster(cluster(), RosterEntries.of(command.changes(), evidence.lastSeen()));
         Key key = Key.parse(profile.key());
         return key != null && evidence.isPastFirstLevel(patience)
                 ? command.sign(cluster(), key, authority.epoch(), authority.signingKey())

@@ -2,9 +2,11 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.SettingsFile;
+import dev.hawser.directory.topology.Roster;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,6 +109,24 @@ public record AuthoritySecrets(Path profile) {
             }
             return withSecrets(loaded, List.of());
         });
+    }
+
+    RosterFile roster(Hash cluster) throws IOException {
+        return RosterFile.beside(location().toRealPath(), cluster);
+    }
+
+    /** Returns once the entries are durable. */
+    void addToRoster(Hash cluster, Roster entries) {
+        if (entries.equals(Roster.EMPTY)) {
+            return;
+        }
+        try {
+            RosterFile file = roster(cluster);
+            ProfileFile.inTurn(file.path(), () -> file.add(entries));
+        } catch (IOException e) {
+            throw CliException
+                    .failed("this command must first update the roster beside " + location() + ", and cannot: " + e);
+        }
     }
 
     /** The file that holds the secrets now. */

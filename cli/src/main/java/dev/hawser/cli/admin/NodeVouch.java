@@ -41,6 +41,12 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. It may be repeated.")
     private List<Integer> from = new ArrayList<>();
 
+    @Option(names = "--gone", paramLabel = "N", description = "With --accept-loss: give your word that this node is stopped, and will never run from its data folder again. If it is only cut off, a shard may be served twice. It may be repeated.")
+    private List<Integer> gone = new ArrayList<>();
+
+    @Option(names = "--without-roster", description = "With --accept-loss: go on although the authority's roster is missing or incomplete. First stop every node that `status` does not list.")
+    private boolean withoutRoster;
+
     @Option(names = "--without-archive", description = "With --accept-loss: go on although the archive's store is down. Until `archive flush` succeeds, a restore may bring back what was given up.")
     private boolean withoutArchive;
 
@@ -53,8 +59,10 @@ public final class NodeVouch extends AdminCommand {
     @Override
     protected void checkUsage() {
         requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
-        if (!acceptLoss && (putBack || withoutArchive || dryRun || !from.isEmpty())) {
-            throw CliException.usage("--put-back, --from, --without-archive and --dry-run go with --accept-loss");
+        if (!acceptLoss
+                && (putBack || withoutArchive || dryRun || !from.isEmpty() || withoutRoster || !gone.isEmpty())) {
+            throw CliException.usage(
+                    "--gone, --without-roster, --put-back, --from, --without-archive and --dry-run go with --accept-loss");
         }
         if (nodes.isEmpty() && !putBack) {
             throw CliException.usage("name one or more nodes");
@@ -67,6 +75,10 @@ public final class NodeVouch extends AdminCommand {
         Stream.concat(nodes.stream(), from.stream()).forEach(node -> member(status.topology(), node));
         if (acceptLoss) {
             from.forEach(node -> report(status, node));
+            gone.stream().filter(node -> status.topology().hasNode(node) && !status.isGone(node)).findFirst()
+                    .ifPresent(node -> {
+                        throw CliException.failed("node " + node + " is running, so leave out `--gone " + node + "`");
+                    });
             acceptLoss(admin, status, new TreeSet<>(putBack ? status.reports().keySet() : nodes));
         } else {
             vouch(admin, status);
@@ -80,7 +92,8 @@ public final class NodeVouch extends AdminCommand {
         var _ = admin.authority();
         running.forEach(node -> admin.calls().announce(node, Admin.actor(), "accept the loss on node " + node));
         List<RecoveryRecord> made = new Salvage(admin, adminProfile(), terminal(), status,
-                new Salvage.Consent(lost, false, putBack, from, withoutArchive, dryRun), Duration.ofSeconds(seconds),
+                new Salvage.Consent(lost, false, putBack, from, gone, withoutRoster, withoutArchive, dryRun),
+                Duration.ofSeconds(seconds),
                 this::show)
                 .run();
         if (made.isEmpty() && lost.stream().noneMatch(status.reports()::containsKey)) {

@@ -8,10 +8,12 @@ import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.RecoveryAdvice;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Roster;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
@@ -53,11 +55,13 @@ final class Salvage {
      * @param withoutSilent those nodes' shards may also go on without any member that does not answer
      * @param putBack every shard gets a new history, even one that serves
      * @param from the nodes whose copies are chosen, where they have one
+     * @param gone the silent nodes that will never run again from their disks
+     * @param withoutRoster no node runs that the directory and the roster both lack
      */
     record Consent(Set<Integer> lost, boolean withoutSilent, boolean putBack, List<Integer> from,
-            boolean withoutArchive, boolean dryRun) {
+            List<Integer> gone, boolean withoutRoster, boolean withoutArchive, boolean dryRun) {
         static Consent withoutTheSilent(Set<Integer> lost) {
-            return new Consent(lost, true, false, List.of(), false, false);
+            return new Consent(lost, true, false, List.of(), List.of(), false, false, false);
         }
     }
 
@@ -139,14 +143,28 @@ final class Salvage {
         return recoverAll();
     }
 
-    /** Nobody's word is taken that a node is stopped. Nor is the archive's, since a move can finish before its order is there. */
-    private void requireFewSilent() {
-        SilentNodes silent = consent.putBack ? status.silentNodes() : status.mayHoldUnknownShards();
+    /** The archive cannot show that no order was lost, since a move can finish before its order is there. */
+    private void requireFewSilent() throws IOException {
+        if (!consent.putBack && status.shard(Shards.DIRECTORY).serving()) {
+            return;
+        }
+        RosterFile file = admin.secrets().roster(admin.cluster());
+        Roster roster = file.load();
+        List<Integer> unlisted = roster.lacks(status.topology());
+        if (!unlisted.isEmpty() && !consent.withoutRoster) {
+            throw CliException.failed("nothing was recovered, since " + file.path()
+                    + (roster.equals(Roster.EMPTY) ? " is missing" : " lacks " + Names.nodes(unlisted))
+                    + ", so lost orders may have added nodes that still serve shards. Use the roster of the authority file"
+                    + " that last changed the nodes. Failing that, stop every node that `hawser status` does not list, and"
+                    + " add --without-roster to `hawser node vouch --accept-loss`");
+        }
+        SilentNodes silent = SilentNodes.of(status.topology(), roster, status.reports().keySet(), consent.gone);
         if (silent.couldServeAShard()) {
-            int first = silent.nodes().getFirst();
-            throw CliException.failed(
-                    "nothing was recovered, since " + RecoveryAdvice.of(silent) + ". Then see `hawser status`. Node "
-                            + first + ": " + status.silent().get(first));
+            int last = silent.nodes().getLast();
+            throw CliException.failed("nothing was recovered, since " + RecoveryAdvice.of(silent)
+                    + ". Then see `hawser status`. Node "
+                    + last + ": " + status.silent().getOrDefault(last,
+                            "only the roster lists it, so reconnect it to the others, or stop it and name it with --gone"));
         }
     }
 
@@ -161,7 +179,7 @@ final class Salvage {
         }
     }
 
-    private List<RecoveryRecord> recoverAll() throws InterruptedException {
+    private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {
         // The best copy of the directory may have brought more nodes, or smaller replica sets.
         requireFewSilent();
         if (!consent.dryRun) {

@@ -384,7 +384,7 @@ class LostMajorityTest {
         cluster.awaitAtRest();
     }
 
-    private static void awaitInTrust(OperatedCluster cluster, String text, int... nodes) throws Exception {
+    static void awaitInTrust(OperatedCluster cluster, String text, int... nodes) throws Exception {
         for (int node : nodes) {
             cluster.await(text, () -> Files.readString(cluster.bundle(node).resolve("keys/trust")).contains(text));
         }

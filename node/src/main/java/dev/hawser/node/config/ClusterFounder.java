@@ -2,6 +2,7 @@ package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
@@ -12,6 +13,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Roster;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
@@ -34,7 +36,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and those of {@link TrustFolder}. */
+/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority}, the roster and those of {@link TrustFolder}. */
 public final class ClusterFounder {
     private static final int PROFILE_SEEDS = 16;
 
@@ -98,6 +100,7 @@ public final class ClusterFounder {
                 List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
                 List.of());
         AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
+        RosterFile.beside(adminProfile(out), genesis.cluster()).add(Roster.of(genesis.topology()));
         admin.save(adminProfile(out));
         return new Founded(genesis, admin, authority, bundles);
     }

@@ -2,6 +2,7 @@ package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.api.KeyRank;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
@@ -12,6 +13,7 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Roster;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
@@ -111,6 +113,7 @@ public final class ClusterRestorer {
         TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);
         Path profile = ClusterFounder.adminProfile(out);
         AuthorityFile.save(AuthorityFile.beside(profile), admin.cluster(), inForce);
+        RosterFile.beside(profile, cluster).add(Roster.of(directory.topology()));
         // What the old profile knew of the directory may be from after the cut.
         new Profile(admin.cluster(), ClusterFounder.seeds(nodes), inForce.stream().map(Authority::ca).toList(),
                 authority.issueClient(cluster), fresh == null ? admin.key() : fresh.text(directory.version()),

@@ -7,6 +7,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
@@ -15,6 +16,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Roster;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -41,11 +43,17 @@ public final class Operator {
     private final Dice dice;
     private int waiting;
     private int lastNode;
+    private Roster roster;
 
     public Operator(World world) {
         this.world = world;
         dice = world.dice;
         lastNode = world.shape.nodes();
+        roster = Roster.of(world.history.directory().topology());
+    }
+
+    Roster roster() {
+        return roster;
     }
 
     /** Whether every order has been applied or refused. */
@@ -60,6 +68,7 @@ public final class Operator {
     public void order(List<? extends Change> changes, Consumer<Outcome> then) {
         world.trace(() -> "operator: " + changes.stream().map(Change::summary).toList());
         waiting++;
+        roster = roster.plus(RosterEntries.of(changes, topology()));
         submit(new SignedCommand(Id128.random(dice), "operator", 0, List.copyOf(changes)), then);
     }
 
@@ -148,6 +157,7 @@ public final class Operator {
     }
 
     void restored() {
+        roster = Roster.of(topology());
         lastNode = topology().nodes().size();
     }
 

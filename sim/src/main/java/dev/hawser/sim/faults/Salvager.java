@@ -65,7 +65,9 @@ public final class Salvager {
         boolean mayLackOrders = shard == Shards.DIRECTORY
                 || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
         if (mayLackOrders
-                && SilentNodes.of(topology(nodes), nodes.stream().map(Boot::node).toList()).couldServeAShard()) {
+                && SilentNodes
+                        .of(topology(nodes), operator.roster(), nodes.stream().map(Boot::node).toList(), List.of())
+                        .couldServeAShard()) {
             world.trace(() -> "operator: shard " + shard + " is not recovered, since too many nodes are silent");
             return null;
         }

@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,10 +42,7 @@ class CutOffNodesTest {
         play(s -> {
             Machine[] far = s.allBut(s.a, s.b, s.c).toArray(Machine[]::new);
             loseAMoveTo(s, far);
-            boolean recovered = recoverWithout(s, DIRECTORY, far);
-            assertFalse(isServedTwice(s, far), TWICE);
-            assertFalse(recovered, "the directory may have moved too");
-            assertEquals(2, s.commit(far).version());
+            assertWaitsFor(s, far);
 
             s.network.heal();
             s.until("C has the move", () -> s.c.boot().engine().directory().settledGeneration(0) > 0);
@@ -85,9 +82,7 @@ class CutOffNodesTest {
             }
             Machine[] far = {s.d, s.world.machine(7), s.world.machine(8)};
             loseAMoveTo(s, far);
-            var _ = recoverWithout(s, DIRECTORY, far);
-            boolean twice = isServedTwice(s, far);
-            KnownBug.shows(TWICE, () -> assertFalse(twice, TWICE));
+            assertWaitsFor(s, far);
         });
     }
 
@@ -95,15 +90,38 @@ class CutOffNodesTest {
     void norDoesAReplicaSetThatLostOrdersShrank() {
         play(s -> {
             loseAMoveTo(s, s.d);
-            var _ = recoverWithout(s, DIRECTORY, s.d);
-            boolean twice = isServedTwice(s, s.d);
-            KnownBug.shows(TWICE, () -> assertFalse(twice, TWICE));
-            awaitGivingWay(s, s.d);
+            assertWaitsFor(s, s.d);
         });
+    }
+
+    @Test
+    void norDoesOneThatLostDrainsShrank() {
+        play(s -> {
+            s.moveAndWait(s.a, s.b, s.d);
+            s.operator.order(Stream.of(s.c, s.e, s.nodes.getLast(), s.a, s.b)
+                    .map(node -> new Change.DrainNode(node.node)).toList(), _ -> {});
+            s.until("D alone has the shard",
+                    () -> s.world.history.directory().topology().placement(0).hosts().equals(Stage.ids(s.d)));
+            loseTheOrders(s, s.d);
+            assertFalse(recoverWithout(s, DIRECTORY, s.d));
+            assertFalse(isServedTwice(s, s.d), TWICE);
+            assertEquals(2, s.commit(s.d).version());
+        });
+    }
+
+    private static void assertWaitsFor(Stage s, Machine... far) {
+        boolean recovered = recoverWithout(s, DIRECTORY, far);
+        assertFalse(isServedTwice(s, far), TWICE);
+        assertFalse(recovered, "the directory may have moved too");
+        assertEquals(2, s.commit(far).version());
     }
 
     private void loseAMoveTo(Stage s, Machine... far) {
         s.moveAndWait(far);
+        loseTheOrders(s, far);
+    }
+
+    private void loseTheOrders(Stage s, Machine... far) {
         s.run(2 * SECOND);
         s.isolate(far);
         empty(s, s.allBut(far).stream().filter(node -> !node.equals(s.c)).toArray(Machine[]::new));
