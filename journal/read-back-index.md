@@ -26,8 +26,9 @@ A lying member can say that it has read a volume. That only skips a check of wha
 It read a volume only when a member wanted to trim it. That is the strongest rule, and the cheapest in requests. But a new member then had to copy all the log that the others kept, which is
 three days by default, where the release before copied minutes. Reading only early would mend that, but damage in the three days that follow would then be trimmed unseen.
 
-So there are two passes. One case is weaker than with the polls: if the store damages a volume after its first read-back, and every member is then replaced before any trims it,
-no copy is left. The polls would have read it when the second member went.
+So there are two passes. At first only trims used the second, so a volume that was damaged after its first reading was lost if moves then replaced every member.
+Now a former member's deletion and a skip to a base take what a trim takes (`mayGiveUpLog`). The move itself does not wait, since the reading can take hours. Each former
+member reads for itself, at a cost that has not been measured. A member that is behind a restarted leader's trim may again have to wait out an outage of the store.
 
 | An emptied node of three; 960,000 entries and `local-retention = 400MiB` | Healthy after | Its data folder then |
 |---|---|---|
@@ -50,4 +51,4 @@ raises an alarm, but nothing holds up its replacement.
 ## Checks
 
 `LastCopiesTest` used to assert that a move or a refill waits for a damaged volume. It now asserts that they end, and that every new member has the volume. The planted bugs are `skip-past-the-read-back`,
-`full-skips-past-the-read-back`, `trim-on-an-old-reading` and the two `read-back-news` ones.
+`full-skips-past-the-read-back`, the three `on-an-old-reading` ones and the three `read-back-news` ones.

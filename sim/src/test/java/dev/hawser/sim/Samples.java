@@ -135,7 +135,7 @@ public final class Samples {
                     new Message.CertifySeal(shard, statement, batch.seal()), new Message.BaseOffer(shard, certificate),
                     new Message.BaseRequest(shard, hash, 1), new Message.BasePart(shard, new byte[]{3}),
                     new Message.KeptRequest(shard, 1), new Message.Kept(shard, 0, 1, 1, true),
-                    new Message.ReadBack(shard, false, 0, batch.end()),
+                    new Message.ReadBack(shard, ArchiveLocation.folder("/archive"), false, 0, batch.end()),
                     new Message.LinkedBaseOffer(shard, new SealedBatch(List.of(holding), batch.seal()),
                             new Checkpoint(new CheckpointBody(shard, holding.position(), 0), List.of(batch.seal()))))));
         }

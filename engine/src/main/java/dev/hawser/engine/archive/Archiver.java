@@ -169,7 +169,6 @@ public final class Archiver {
             directory.startOver();
             scrubber.archiveMoved();
             outdated.archiveMoved();
-            trimming.readBack.archiveMoved();
         }
         shards.histories.health.eachSecond();
         lanes.eachSecond();

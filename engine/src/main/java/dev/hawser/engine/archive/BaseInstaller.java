@@ -100,7 +100,8 @@ final class BaseInstaller {
                 return;
             }
             LogPosition trimmed = trimmedAfter(shard, base, through);
-            if (trimmed != null
+            // The archive may have moved meanwhile.
+            if (trimmed != null && through <= readBack.trimmableThrough(shard)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 rebase(new StoredBase(certificate, base, trimmed));
             }
@@ -162,8 +163,10 @@ final class BaseInstaller {
                 new OverruledLogs(set).setAside(shard, 0, set::replaceWithEmpty);
                 return;
             }
-            LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
-            readBack.onStartFrom(shard);
+            if (readBack.mayGiveUpLog(shard, true)) {
+                LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
+                readBack.onStartFrom(shard);
+            }
         };
         Hash digest = certificate.statement().base();
         fetch(shard, () -> descent.read(loop.cluster(), set.histories.objects(shard.id), digest), keptNow(shard),

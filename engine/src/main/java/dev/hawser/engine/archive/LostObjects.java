@@ -59,7 +59,7 @@ final class LostObjects {
     }
 
     private void start(Map<Integer, Long> retryAt, int id, String lost, long entry) {
-        HostedShard shard = set.get(id);
+        HostedShard shard = set.get(id) != null ? set.get(id) : set.former.get(id);
         ArchiveCertificate newest = shard == null ? null : shard.replica.log().archived();
         if (shard == null || newest == null || !publisher.isReady()
                 || loop.now() - retryAt.getOrDefault(id, loop.now()) < 0) {

@@ -5,11 +5,13 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.StoredBase;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far each shard has been read back from the archive. Nobody trims or skips past that index, so every member keeps all that
- * follows it. It follows a minute or two behind the certificates, so that a new member has little to copy. Days may pass until a trim,
- * and a volume is then read once more. On the loop. See {@code journal/read-back-index.md}.
+ * follows it. It follows a minute or two behind the certificates, so that a new member has little to copy. Days may pass until a copy is
+ * given up, by a trim, a skip or a move, and its volumes are then read once more. On the loop. See {@code journal/read-back-index.md}.
  */
 final class ReadBackIndex {
     /** A store that loses its last writes has done so by then. */
@@ -38,17 +40,23 @@ final class ReadBackIndex {
         long staleThrough;
         long ageingThrough;
         long periodEndsAt;
+        /** The last certified entry here, once a member that is further on has trimmed past it on readings that leave no gap. */
+        long overtakenThrough;
     }
 
     private final Loop loop;
     private final ReadBackPass first;
     private final ReadBackPass second;
     private final Map<HostedShard, State> byShard = new LinkedHashMap<>();
+    /** The place that the readings in memory are of. */
+    private @Nullable ArchiveLocation store;
 
     /** @param onReached hears of a shard that has been read as far as was needed */
     ReadBackIndex(ShardSet set, LostObjects lostObjects, Lane lane, Consumer<HostedShard> onReached) {
         loop = set.loop;
-        ReadBackPass.Shared shared = new ReadBackPass.Shared(set, lostObjects, lane, this::newest, onReached,
+        store = loop.directory.archive();
+        ReadBackPass.Shared shared = new ReadBackPass.Shared(set, lostObjects, lane, this::newest, () -> store,
+                onReached,
                 new ConcurrentLinkedQueue<>());
         first = new ReadBackPass(shared, false, this::durableThrough);
         second = new ReadBackPass(shared, true, shard -> loop.store.trims().trimmed(shard.id));
@@ -93,10 +101,35 @@ final class ReadBackIndex {
         return first.through(shard);
     }
 
-    /** How far it has been read lately enough for a trim. */
+    /** How far it has been read lately enough for a copy to be given up. */
     long trimmableThrough(HostedShard shard) {
+        if (hasMoved()) {
+            return loop.store.trims().trimmed(shard.id);
+        }
         long again = second.through(shard);
         return again < state(shard).staleThrough ? again : through(shard);
+    }
+
+    /**
+     * Whether the replica may give up its whole log, for a base or after a move. That takes what a trim of all its certified entries
+     * would take. If not, it has them read, so ask again. Below level 4 the leader decides instead ({@link EarlierSkips}).
+     *
+     * @param isNeeded whether the shard waits for this replica
+     */
+    boolean mayGiveUpLog(HostedShard shard, boolean isNeeded) {
+        long certified = TrimSchedule.certified(shard);
+        if (loop.directory.level() < Build.FOURTH_LEVEL || certified <= loop.store.trims().trimmed(shard.id)
+                || certified <= trimmableThrough(shard)
+                || (!hasMoved() && certified <= state(shard).overtakenThrough)) {
+            return true;
+        }
+        wantLately(shard, certified, isNeeded);
+        return false;
+    }
+
+    /** Spares a member that is behind this replica's trim the readings that the trim took, which an outage would not allow. */
+    void tellOfTrim(HostedShard shard, int node, StoredBase own) {
+        second.tell(shard, node, own.trimmed());
     }
 
     /** Whether a restart would lose over a period's reading, unless the replica takes the base at the index. */
@@ -141,26 +174,46 @@ final class ReadBackIndex {
 
     /** The same for {@link #trimmableThrough}. */
     void wantToTrim(HostedShard shard, long entry) {
-        second.want(shard, Math.min(entry, state(shard).staleThrough), true);
-        want(shard, entry);
+        wantLately(shard, entry, true);
+    }
+
+    private void wantLately(HostedShard shard, long entry, boolean isNeeded) {
+        second.want(shard, Math.min(entry, state(shard).staleThrough), isNeeded);
+        first.want(shard, entry, isNeeded);
     }
 
     void onNews(HostedShard shard, Message.ReadBack news) {
+        if (!news.store().equals(store)) {
+            return;
+        }
+        long certified = TrimSchedule.certified(shard);
+        if (news.again() && news.end().index() > certified && news.after() <= trimmableThrough(shard)) {
+            state(shard).overtakenThrough = certified;
+        }
         (news.again() ? second : first).onNews(shard, news);
     }
 
-    /** What was read in the old place says nothing of the new one. */
-    void archiveMoved() {
+    private boolean hasMoved() {
+        return !Objects.equals(store, loop.directory.archive());
+    }
+
+    /** What was read in the old place says nothing of the new one. The durable index stays, since no copy is given up on that alone. */
+    private void archiveMoved() {
+        store = loop.directory.archive();
         first.forget(_ -> true);
         second.forget(_ -> true);
         byShard.forEach((shard, state) -> {
             state.staleThrough = durableThrough(shard);
             state.ageingThrough = state.staleThrough;
+            state.overtakenThrough = 0;
         });
     }
 
     void eachSecond() {
         byShard.keySet().removeIf(HostedShard::isDropped);
+        if (hasMoved()) {
+            archiveMoved();
+        }
         byShard.forEach(this::age);
         first.eachSecond();
         second.eachSecond();

@@ -8,6 +8,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -35,11 +36,12 @@ final class ReadBackPass {
      * What a node's passes have in common.
      *
      * @param newest gives the certificate past which a shard cannot be read
+     * @param store gives the place that the readings are of
      * @param buffers of readings that have ended well, so no more than the lane runs at once
      */
     record Shared(ShardSet set, LostObjects lostObjects, Lane lane,
             Function<HostedShard, @Nullable ArchiveCertificate> newest,
-            Consumer<HostedShard> onReached, Queue<VolumeBuffer> buffers) {}
+            Supplier<@Nullable ArchiveLocation> store, Consumer<HostedShard> onReached, Queue<VolumeBuffer> buffers) {}
 
     private static final class Progress {
         /** This process knows that all after this entry has been read, through the end of {@link #read}. */
@@ -135,15 +137,22 @@ final class ReadBackPass {
 
     private void onRead(HostedShard shard, Progress progress, @Nullable Certified read, long after) {
         if (read != null && advance(shard, progress, read)) {
-            Message.ReadBack news = new Message.ReadBack(shard.id, again, progress.after,
-                    read.certificate().statement().end());
-            shard.replica.log().configuration().members().stream()
-                    .filter(member -> isShared() && member.node() != loop.self())
-                    .forEach(member -> set.host.send(member.node(), news));
+            shard.replica.log().configuration().members()
+                    .forEach(member -> tell(shard, member.node(), read.certificate().statement().end()));
         } else if (through(shard) == after) {
             progress.startAt = loop.now() + RETRY_NANOS;
         }
         proceed(shard, progress);
+    }
+
+    /** Says that all has been read from where this process began, through {@code end}. */
+    void tell(HostedShard shard, int node, LogPosition end) {
+        ArchiveLocation store = shared.store.get();
+        long after = progress(shard).after;
+        if (store != null && isShared() && node != loop.self() && after < end.index()
+                && shard.equals(set.get(shard.id))) {
+            set.host.send(node, new Message.ReadBack(shard.id, store, again, after, end));
+        }
     }
 
     /** News that leaves a gap, or that is lost, only makes this node read for itself. */
@@ -159,6 +168,9 @@ final class ReadBackPass {
         Certified latest = new Certified(newest, shard.committed());
         long searched = searchAfter(progress);
         loop.offload(Urgency.INDEX, () -> latest.firstSoundThrough(loop.store, end, searched), found -> {
+            if (!progress.equals(byShard.get(shard))) {
+                return;
+            }
             if (found.certificate().statement().end().equals(news.end()) && advance(shard, progress, found)) {
                 // Its sender is probably reading the next volume already.
                 progress.startAt = loop.now() + turn(shard) * TURN_NANOS;

@@ -56,6 +56,7 @@ final class TrimSchedule {
         offers = new BaseOffers(set, proofs, readBack, earlierSkips, scrubber);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, earlierSkips::allowMove);
+        set.former.deleteOnlyIf(shard -> readBack.mayGiveUpLog(shard, false));
         set.repairs.tell(this::onDamage);
     }
 
@@ -121,7 +122,7 @@ final class TrimSchedule {
     }
 
     private void consider(List<HostedShard> shards, Runnable judged) {
-        List<Asked> asked = shards.stream()
+        List<Asked> asked = shards.stream().filter(shard -> shard.equals(set.get(shard.id)))
                 .map(shard -> new Asked(shard, trimmable(shard), readBack.trimmableThrough(shard)))
                 .toList();
         loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> {

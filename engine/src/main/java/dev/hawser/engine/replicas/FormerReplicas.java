@@ -13,13 +13,14 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of shards that have moved away. Each may be the last copy: of the shard if disks were put back, or of events that a
  * recovery gave up. So it is kept, and takes part in nothing, until a new member is heard to lead. If that leader knows of a recovery, it
- * is asked for the shard's history, and what that may lack is set aside.
+ * is asked for the shard's history, and what that may lack is set aside. It may also be the last sound copy of a volume, so it waits for a read-back too.
  */
 public final class FormerReplicas {
     private record Question(long id, long askedAt) {}
@@ -30,6 +31,7 @@ public final class FormerReplicas {
     /** Those that are being set aside are halted. */
     private final Map<Integer, HostedShard> kept = new TreeMap<>();
     private final Map<Integer, Question> questions = new TreeMap<>();
+    private Predicate<HostedShard> isReadBack = _ -> false;
     private boolean linksAreStale;
 
     FormerReplicas(ShardSet shards, Loop loop, FailureDetector failureDetector) {
@@ -38,11 +40,22 @@ public final class FormerReplicas {
         this.failureDetector = failureDetector;
     }
 
+    /** The test says whether the archive is known to have what a replica holds of it. It is asked until it passes. */
+    public void deleteOnlyIf(Predicate<HostedShard> test) {
+        isReadBack = test;
+    }
+
     /** Whether it can go with no question. The directory's can, since every node has its entries. */
     boolean isSpare(HostedShard shard) {
         RaftLog log = shard.replica.log();
-        return shard.id == Shards.DIRECTORY || log.last().index() == 0 || (!shards.mustKeepLogs() && hasLeader(shard)
+        return shard.id == Shards.DIRECTORY || log.last().index() == 0 || (!isNeeded(shard) && hasLeader(shard)
                 && !mayBeRecovered(shard) && log.history().equals(RecoveryRecord.NONE));
+    }
+
+    /** Only readings from after it left count, since its successors may have skipped all that was read before. */
+    private boolean isNeeded(HostedShard shard) {
+        return shards.mustKeepLogs() || (shard.replica.log().archived() != null
+                && !(shard.equals(kept.get(shard.id)) && isReadBack.test(shard)));
     }
 
     void keep(HostedShard shard) {
@@ -63,7 +76,7 @@ public final class FormerReplicas {
         for (HostedShard shard : all()) {
             if (isSpare(shard)) {
                 delete(shard);
-            } else if (!shard.isHalted() && !shards.mustKeepLogs()) {
+            } else if (!shard.isHalted() && !isNeeded(shard)) {
                 leaders(shard).findFirst().ifPresent(leader -> ask(leader, shard));
             }
         }
@@ -86,7 +99,7 @@ public final class FormerReplicas {
         HostedShard shard = kept.get(answer.shard());
         Question question = questions.get(answer.shard());
         if (shard == null || question == null || question.id != answer.id() || answer.hold() != Hold.SERVING
-                || !members(shard).contains(from) || shards.mustKeepLogs()) {
+                || !members(shard).contains(from) || isNeeded(shard)) {
             return;
         }
         questions.remove(shard.id);

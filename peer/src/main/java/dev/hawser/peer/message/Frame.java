@@ -46,6 +46,7 @@ import dev.hawser.peer.message.Message.VoteResponse;
 import dev.hawser.peer.message.Message.Vouched;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
@@ -163,7 +164,8 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.checkpoint().write(out);
             }
             case KeptRequest m -> start(52, m, out).number(m.readThrough());
-            case Message.ReadBack m -> m.end().write(start(100, m, out).bool(m.again()).number(m.after()));
+            case Message.ReadBack m ->
+                m.end().write(m.store().write(start(100, m, out)).bool(m.again()).number(m.after()));
             case Kept m ->
                 start(53, m, out).number(m.passedOver()).number(m.readThrough()).number(m.certified()).bool(m.counts());
             case BaseRequest m -> m.base().write(start(54, m, out)).number(m.part());
@@ -245,7 +247,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 50 -> new BaseOffer(Shards.read(in), ArchiveCertificate.read(in));
             case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
             case 52 -> new KeptRequest(Shards.read(in), in.number());
-            case 100 -> new Message.ReadBack(Shards.read(in), in.bool(), in.number(), LogPosition.read(in));
+            case 100 -> new Message.ReadBack(Shards.read(in), ArchiveLocation.read(in), in.bool(), in.number(),
+                    LogPosition.read(in));
             case 53 -> new Kept(Shards.read(in), in.number(), in.number(), in.number(), in.bool());
             case 54 -> new BaseRequest(Shards.read(in), Hash.read(in), in.smallNumber());
             case 55 -> new BasePart(Shards.read(in), in.bytes());

@@ -2,6 +2,7 @@ package dev.hawser.peer.message;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -219,7 +220,8 @@ public sealed interface Message {
      *
      * @param again whether that was the second time, just before a trim
      */
-    record ReadBack(int shard, boolean again, long after, LogPosition end) implements ForArchive {}
+    record ReadBack(int shard, ArchiveLocation store, boolean again, long after,
+            LogPosition end) implements ForArchive {}
 
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}.

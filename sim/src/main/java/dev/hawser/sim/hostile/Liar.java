@@ -7,6 +7,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
@@ -172,7 +173,7 @@ public final class Liar implements Watcher {
         sent(boot, to, new Message.BasePart(shard, new byte[]{3}));
         sent(boot, to, new Message.KeptRequest(shard, 1));
         sent(boot, to, new Message.Kept(shard, 0, 1, 1, true));
-        sent(boot, to, new Message.ReadBack(shard, false, 0, batch.end()));
+        sent(boot, to, new Message.ReadBack(shard, ArchiveLocation.folder("/archive"), false, 0, batch.end()));
         sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
                 new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
     }

@@ -22,6 +22,7 @@ import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -226,6 +228,125 @@ class LastCopiesTest {
         });
     }
 
+    /** The store damages the volume after D and E have skipped it. D and E keep up, and A is not needed. */
+    @Test
+    void norDoesTheLastKeeperWhenItFallsBehind() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            restart(s, List.of(s.d));
+            String damaged = damageNextVolume(s, archivist);
+            flipABit(s, damaged);
+            s.run(130 * SECOND);
+            s.moveAndWait(s.d, s.e, s.a);
+            flipABit(s, damaged);
+            s.endChecks();
+            restart(s, List.of(s.a));
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            long last = leaveBehind(s, s.a, s.d);
+            s.a.boot().pause(false);
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(s.a) > last);
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(s.a) > last);
+            assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
+    /** The look at an older volume passes that base on its way back from the newest. */
+    @Test
+    void aLostBaseBetweenOthersIsWrittenAgain() {
+        playArchived((s, archivist) -> {
+            keepLittle(s, archivist, members(s));
+            archive(s, archivist, 1);
+            Set<String> before = Set.copyOf(objects(s).keySet());
+            archive(s, archivist, 1);
+            String lost = objects(s).keySet().stream()
+                    .filter(name -> name.startsWith("shards/0/base-") && !before.contains(name)).findFirst()
+                    .orElseThrow();
+            archive(s, archivist, 1);
+            objects(s).remove(lost);
+            s.operator.move(0, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.within(60 * SECOND, "the move ends", () -> Stream.of(s.a, s.b, s.c).noneMatch(old -> votes(s, old)));
+            s.until("one deletes its copy", () -> !Stream.of(s.a, s.b, s.c).allMatch(LastCopiesTest::hasCopy));
+            assertTrue(objects(s).containsKey(lost));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersThatLeaveKeepAVolumeThatIsDamagedAfterItsFirstReading(boolean restarts) {
+        playReadAhead((s, volume) -> {
+            // The checks do not count the copies of former members.
+            s.endChecks();
+            List<Machine> leavers = members(s);
+            byte[] sound = objects(s).get(volume).clone();
+            flipABit(s, volume);
+            s.moveAndWait(s.d, s.e, s.nodes.get(5));
+            restart(s, restarts ? leavers : List.of());
+            s.never(20 * SECOND, "one gives its copy up", () -> !leavers.stream().allMatch(LastCopiesTest::hasCopy));
+            objects(s).remove(volume);
+            s.within(30 * SECOND, "they delete their copies",
+                    () -> leavers.stream().noneMatch(LastCopiesTest::hasCopy));
+            assertArrayEquals(sound, objects(s).get(volume));
+        });
+    }
+
+    /** D and E skip the volume, which was sound when it was first read. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesItsLastKeeperWhenItIsBehindOrFull(boolean full) {
+        playReadAhead((s, volume) -> {
+            byte[] sound = objects(s).get(volume).clone();
+            long first = ChainPage.read(s.world.cluster(), new WireReader(sound)).firstIndex();
+            s.moveAndWait(s.d, s.e, s.a);
+            s.within(30 * SECOND, "the others delete their copies", () -> !hasCopy(s.b) && !hasCopy(s.c));
+            s.endChecks();
+            flipABit(s, volume);
+            restart(s, List.of(s.a));
+            s.world.localRetentionBytes = 40 << 10;
+            restart(s, List.of(s.d));
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            if (full) {
+                s.a.disk.setCapacity(s.a.disk.usedBytes());
+                while (!isFull(s.a)) {
+                    commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+                }
+                archive(s, new Archivist(s.world, s.operator), 5);
+            } else {
+                leaveBehind(s, s.a, s.d);
+                s.a.boot().pause(false);
+            }
+            s.never(20 * SECOND, "it gives its copy up", () -> trimmed(s.a) >= first);
+            objects(s).remove(volume);
+            s.within(30 * SECOND, "it gives its copy up", () -> trimmed(s.a) >= first);
+            assertArrayEquals(sound, objects(s).get(volume));
+            s.a.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    @Test
+    void newsOfTheOldStoreDoesNotCountAfterTheArchiveHasMoved() {
+        playArchived((s, _) -> {
+            ArchiveLocation old = store(s);
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            Archiving.keepNothing(s);
+            s.operator.order(new Change.SetArchive(ArchiveLocation.folder("/another")));
+            s.run(3 * SECOND);
+            LogPosition end = s.replica(s.b).log().archived().statement().end();
+            s.deliver(s.a, s.b, new Message.ReadBack(0, old, false, 0, end));
+            Archiving.assertNothingIsTrimmed(s, 0);
+            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 0, end));
+            s.until("it trims", () -> trimmed(s.b) > 0);
+        });
+    }
+
+    private static ArchiveLocation store(Stage s) {
+        return s.world.history.directory().archive();
+    }
+
+    private static boolean hasCopy(Machine machine) {
+        return machine.boot().store().trims().base(0) != null;
+    }
+
     /** The script gets the name of a sound volume that has been read back, and that nobody has trimmed. */
     private static void playReadAhead(BiConsumer<Stage, String> script) {
         playArchived((s, archivist) -> {
@@ -262,11 +383,12 @@ class LastCopiesTest {
             s.world.archive.hide(name -> name.matches(VOLUME));
             Archiving.keepNothing(s);
             LogPosition end = s.replica(s.b).log().archived().statement().end();
-            s.deliver(s.d, s.b, new Message.ReadBack(0, false, 0, end));
-            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 1, end));
-            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
+            s.deliver(s.d, s.b, new Message.ReadBack(0, store(s), false, 0, end));
+            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 1, end));
+            s.deliver(s.a, s.b,
+                    new Message.ReadBack(0, store(s), false, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
             Archiving.assertNothingIsTrimmed(s, 0);
-            s.deliver(s.a, s.b, new Message.ReadBack(0, false, 0, end));
+            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 0, end));
             s.until("it trims", () -> trimmed(s.b) > 0);
         });
     }
