@@ -50,12 +50,7 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
 
     @Override
     public boolean hasFormat4Events() {
-        return unsequenced.hasTimes() || hasStubs();
-    }
-
-    @Override
-    public boolean hasStubs() {
-        return unsequenced.remains() != Remains.EVENTS;
+        return unsequenced.hasTimes();
     }
 
     @Override

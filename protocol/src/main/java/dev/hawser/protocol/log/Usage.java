@@ -18,7 +18,9 @@ public record Usage(long events, long bytes) {
             if (entry.stream(section).startsWith(Limits.RESERVED_PREFIX)) {
                 continue;
             }
-            usage = usage.plus(new Usage(entry.events(section), entry.dataBytes(section)));
+            for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
+                usage = usage.plus(new Usage(1, entry.stored(section, version).event().size()));
+            }
         }
         return usage;
     }
