@@ -104,7 +104,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A full disk must not stall its shards, or stay full](full-disks.md)
 - [The cost of archiving](the-cost-of-archiving.md)
 - [The directory starts from a base](directory-base.md)
-- [Named recoveries](named-recoveries.md), and [histories in the archive and in cursors](histories-in-the-archive.md)
+- [Named recoveries](named-recoveries.md), [the roster](authority-roster.md), and [histories in the archive and in cursors](histories-in-the-archive.md)
 - [Going on without a lost member](lost-members.md)
 - [A drill has an authority that nobody endorses](drills.md)
 - [Growing a shard retires keys](growth-retires-keys.md)
