@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -146,11 +147,21 @@ class FileStoreTest {
                 Thread.onSpinWait();
             }
         }
-        try (Store store = open(); DirectoryStream<Path> indexes = Files.newDirectoryStream(folder, "index-*")) {
-            for (Path index : indexes) {
-                try (FileChannel file = FileChannel.open(index, StandardOpenOption.WRITE)) {
-                    file.truncate(keptBytes);
+        // The store's threads wait, or a merge could replace files while they are being cut.
+        CompletableFuture<Void> cut = new CompletableFuture<>();
+        Executor afterCut = task -> {
+            var _ = cut.thenRunAsync(task, pool);
+        };
+        try (Store store = LogStore.open(FileDisk.open(folder), Batches.CLUSTER, 1, SMALL,
+                new StoreHost(afterCut, afterCut, progress::release))) {
+            try (DirectoryStream<Path> indexes = Files.newDirectoryStream(folder, "index-*")) {
+                for (Path index : indexes) {
+                    try (FileChannel file = FileChannel.open(index, StandardOpenOption.WRITE)) {
+                        file.truncate(keptBytes);
+                    }
                 }
+            } finally {
+                cut.complete(null);
             }
             assertThrows(DamagedException.class, () -> IntStream.rangeClosed(1, 400)
                     .forEach(version -> assertEquals(version, store.findVersion(0, stream, version))));
