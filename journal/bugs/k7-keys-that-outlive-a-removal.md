@@ -18,7 +18,7 @@ a dishonest one would not delete the key, which other nodes may share. The comma
 ## Callers that need `crl.pem`
 
 A client that applies neither a root's name constraints nor a list sees only a valid chain to a root that it trusts. Nothing but a new root changes that, and
-[the manual](../../docs/using/http.md#certificates) gives that step. Doing it at each removal would end every other caller's `ca.pem` at the second, and would still not reach a caller who keeps the old file.
+[the manual](../../docs/reference/http-api.md#certificates) gives that step. Doing it at each removal would end every other caller's `ca.pem` at the second, and would still not reach a caller who keeps the old file.
 
 ## Former members' keys can sign receipts
 

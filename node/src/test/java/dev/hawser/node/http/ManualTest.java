@@ -55,7 +55,7 @@ class ManualTest {
     @Test
     void theExamplesGetTheRepliesShown() throws IOException {
         String key = cluster.tenant("acme", 1);
-        List<String> blocks = find("(?s)```http\n(.*?)```", Files.readString(DOCS.resolve("using/http.md")));
+        List<String> blocks = find("(?s)```http\n(.*?)```", Files.readString(DOCS.resolve("reference/http-api.md")));
         assertFalse(blocks.isEmpty());
         Map<String, String> last = new HashMap<>(Map.of("token", "", "cursor", ""));
         for (int i = 0; i < blocks.size(); i += 2) {
