@@ -40,6 +40,19 @@ Each is one run on three busy cores, and the times are mostly the node's start. 
 
 With a short retention nodes now fetch 4.1 bytes for each that they archive: once for each of three signers, and once more. The second pass makes that five, which is calculated.
 
+## A node that goes
+
+Former members kept their logs, but `node drain` ended with the move and `node remove` asked only about seats. So the manual's own steps could take the last sound copy.
+
+| Option | Why not |
+|---|---|
+| A drain waits until the node has deleted every former replica | Each drain then reads days of log, and none ends in an outage, though the other members have the same entries. It also misses a member that is removed with no drain. |
+| Refuse the node that has trimmed least | Members trim at different moments, so with many shards that is every node. |
+| `safe-to-stop` refuses too | A stop loses nothing, and a restart forgets the readings, so a rolling restart would wait for the store. It only prints a note. |
+| Chosen: hold back a node that keeps entries which it has not lately read back, and which no member who stays has | A node that is down cannot say, and one that lies can make its removal need `--force`. |
+
+A disk that is lost gives no such warning. Once every member of a shard has been replaced, only the store has what they skipped, as after a trim.
+
 ## The upgrade
 
 A base of the new format says that it was taken under this rule, and one of the old format does not. Members that an earlier release let skip may still be in a shard. So while a leader's own base is of the

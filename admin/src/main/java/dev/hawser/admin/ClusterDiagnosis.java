@@ -90,13 +90,26 @@ final class ClusterDiagnosis {
         about(nodes(node -> node.state() == NodeState.ABSENT && !isReplaced(node) && !answered(node.id())),
                 Level.WARNING, "Not repaired, since any spare would crowd a zone: %s.",
                 "Start it, or run `hawser node add` in its zone and then `hawser shards rebalance`.");
-        about(nodes(node -> status.state(node.id()).equals("drained")), Level.NOTE, "Drained: %s.",
-                "Run `hawser node remove %1$s`, or `hawser node restore %1$s` to use it again.");
+        drains();
         about(nodes(node -> status.isStuck(node.id())), Level.WARNING, "The disk or the engine has stopped on %s.",
                 "If that lasts, check the disk and restart the node.");
         about(status.damaged(), Level.WARNING, "Mending a damaged log, and not counted as a copy until then: %s.",
                 "Keep the other members running, and check the disk.");
         about(nodes(node -> status.state(node.id()).equals("catching_up")), Level.NOTE, "Catching up: %s.", "");
+    }
+
+    private void drains() {
+        List<Integer> vacated = nodes(
+                node -> node.state() == NodeState.DRAINING && topology.hostedShards(node.id()).isEmpty());
+        List<Integer> unknown = vacated.stream()
+                .filter(node -> !answered(node) && ArchiveSummary.of(status).location() != null).toList();
+        List<Integer> reading = vacated.stream().filter(node -> !status.lastCopies(node).isEmpty()).toList();
+        about(unknown, Level.NOTE, "Drained and down, so it may keep the last copies outside the archive: %s.",
+                "Start it, or run `hawser node remove %s` if it is gone for good.");
+        about(reading, Level.NOTE, "Draining until it has read back what only it and the archive keep: %s.",
+                "Keep it running. If that lasts, see `hawser archive status`.");
+        about(vacated.stream().filter(node -> !unknown.contains(node) && !reading.contains(node)).toList(), Level.NOTE,
+                "Drained: %s.", "Run `hawser node remove %1$s`, or `hawser node restore %1$s` to use it again.");
     }
 
     /** An absent node keeps the seats that no other may take. */

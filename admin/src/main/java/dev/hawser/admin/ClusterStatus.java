@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
@@ -241,7 +242,8 @@ public final class ClusterStatus {
         return switch (topology().node(node).state()) {
             case REMOVED -> "removed";
             case ABSENT -> "absent";
-            case DRAINING -> topology().hostedShards(node).isEmpty() ? "drained" : "draining";
+            case DRAINING ->
+                topology().hostedShards(node).isEmpty() && lastCopies(node).isEmpty() ? "drained" : "draining";
             case ACTIVE -> {
                 if (report == null) {
                     yield "down";
@@ -251,6 +253,15 @@ public final class ClusterStatus {
                         : "catching_up";
             }
         };
+    }
+
+    /** The shards that lose events if this node's disk goes, and the archive has damaged them. None if it did not answer. */
+    public List<Integer> lastCopies(int node) {
+        NodeStatus own = reports.get(node);
+        return own == null ? List.of() : own.kept().lastCopies(node, topology(), other -> {
+            NodeStatus report = reports.get(other);
+            return report == null || report.damaged() ? KeptLogs.NONE : report.kept();
+        });
     }
 
     /** The shards that count on one of these nodes, and would have no majority to count on without them all. */

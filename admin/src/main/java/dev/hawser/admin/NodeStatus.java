@@ -1,5 +1,6 @@
 package dev.hawser.admin;
 
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -33,7 +34,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
         long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
         List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic, NodeHistories histories,
-        List<PositionLag> lags) {
+        List<PositionLag> lags, KeptLogs kept) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -58,7 +59,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         }
         out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
                 .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write);
-        return histories.write(out).list(lags, PositionLag::write).toBytes();
+        return kept.write(histories.write(out).list(lags, PositionLag::write)).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -71,7 +72,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of(),
                 in.hasMore() ? in.optional(NodeTraffic::read) : null,
                 in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE,
-                in.hasMore() ? in.list(MANY, PositionLag::read) : List.of());
+                in.hasMore() ? in.list(MANY, PositionLag::read) : List.of(),
+                in.hasMore() ? KeptLogs.read(in) : KeptLogs.NONE);
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

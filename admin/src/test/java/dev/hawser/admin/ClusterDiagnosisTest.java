@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Change;
@@ -90,7 +91,7 @@ class ClusterDiagnosisTest {
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
-                    histories.getOrDefault(node.id(), NodeHistories.NONE), List.of());
+                    histories.getOrDefault(node.id(), NodeHistories.NONE), List.of(), KeptLogs.NONE);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);

@@ -10,6 +10,7 @@ import dev.hawser.directory.records.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,11 +36,16 @@ record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long i
     /** A look that gives members which are about to count a few seconds to do so. */
     static ClusterStatus patientLook(Admin admin, Function<ClusterStatus, Sparing> sparing)
             throws InterruptedException {
+        return lookWhile(admin, status -> sparing.apply(status).mayPass());
+    }
+
+    /** The same for any obstacle that may pass. */
+    static ClusterStatus lookWhile(Admin admin, Predicate<ClusterStatus> mayPass) throws InterruptedException {
         Deadline deadline = new Deadline(PATIENCE);
         ClusterStatus status;
         do {
             status = admin.status();
-        } while (sparing.apply(status).mayPass() && deadline.pause());
+        } while (mayPass.test(status) && deadline.pause());
         return status;
     }
 

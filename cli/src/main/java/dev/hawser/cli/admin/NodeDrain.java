@@ -1,6 +1,8 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.Sparing;
 import dev.hawser.cli.support.CliException;
@@ -31,6 +33,9 @@ public final class NodeDrain extends AdminCommand {
         });
         List<Integer> held = drain.status().topology().hostedShards(node);
         waiting.forMoves(admin, drain.index(), held, terminal());
+        if (!waiting.noWait && ArchiveSummary.of(drain.status()).location() != null) {
+            awaitReadBack(admin, drain.status());
+        }
         Topology after = admin.directory().topology();
         if (after.node(node).state() == NodeState.ACTIVE) {
             throw CliException.failed("node " + node + " was restored meanwhile, so it is not drained");
@@ -42,6 +47,37 @@ public final class NodeDrain extends AdminCommand {
         print(new Drained(node, held.size(), !waiting.noWait),
                 (waiting.noWait ? "Draining node " : "Drained node ") + node + ". "
                         + moved(admin, held.size(), waiting));
+    }
+
+    /** A node that was down from the start is not waited for, but one that restarts meanwhile is. */
+    private void awaitReadBack(Admin admin, ClusterStatus before) throws InterruptedException {
+        Deadline deadline = waiting.deadline();
+        boolean wasUp = before.reports().containsKey(node);
+        while (true) {
+            ClusterStatus status = Waiting.outlast(deadline, admin::status);
+            boolean isUp = status.reports().containsKey(node);
+            wasUp |= isUp;
+            List<Integer> left = status.lastCopies(node);
+            if (!wasUp) {
+                terminal().note("hawser: node " + node + " is down, so it may keep the last copies outside the"
+                        + " archive. Unless it is gone for good, start it and run this again.");
+                return;
+            }
+            if ((isUp && left.isEmpty()) || status.topology().node(node).state() != NodeState.DRAINING) {
+                return;
+            }
+            terminal().progress("reading " + Names.count(left.size(), "shard") + " back from the archive");
+            if (!deadline.pause()) {
+                throw CliException.failed((isUp ? lastCopies(node, left) : "node " + node + " no longer answers")
+                        + ", so it is not drained after " + waiting.seconds
+                        + " s; the drain goes on, and `hawser status` says what it waits for");
+            }
+        }
+    }
+
+    static String lastCopies(int node, List<Integer> shards) {
+        return "only node " + node + " and the archive are known to keep some events of " + Names.shards(shards)
+                + ", and the node has yet to read them back";
     }
 
     private Sparing sparing(ClusterStatus status) {

@@ -25,7 +25,7 @@ public final class NodeRemove extends AdminCommand {
     @Parameters(paramLabel = "N", description = "The node.")
     private int node;
 
-    @Option(names = "--force", description = "Remove it even if a shard loses its majority, and so may never recover, or if its drain has not ended.")
+    @Option(names = "--force", description = "Remove it even if a shard loses its majority, and so may never recover, or if it may have the last sound copies of archived events.")
     private boolean force;
 
     @Mixin
@@ -34,7 +34,7 @@ public final class NodeRemove extends AdminCommand {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus status = Judgement.order(admin,
-                () -> force ? admin.status() : Judgement.patientLook(admin, look -> Sparing.ofStop(look, Set.of(node))),
+                () -> force ? admin.status() : Judgement.lookWhile(admin, this::mayPass),
                 this::decide).status();
         Topology topology = Waiting.outlast(waiting.deadline(), admin::directory).topology();
         long index = topology.node(node).since();
@@ -65,6 +65,11 @@ public final class NodeRemove extends AdminCommand {
                 + NodeDrain.moved(admin, held.size(), waiting) + "\n" + TrustFiles.HAND_OUT);
     }
 
+    /** Members trim at different moments, so one may have last copies for a few seconds. */
+    private boolean mayPass(ClusterStatus status) {
+        return Sparing.ofStop(status, Set.of(node)).mayPass() || !status.lastCopies(node).isEmpty();
+    }
+
     /** A node that is removed already is only waited for. */
     private List<Change> decide(ClusterStatus status) {
         if (status.topology().hasNode(node) && status.topology().node(node).removed()) {
@@ -75,9 +80,18 @@ public final class NodeRemove extends AdminCommand {
             requireSpare(Sparing.ofStop(status, Set.of(node)),
                     "Bring those back or drain node " + node + " first; --force removes it regardless.");
             requireNoDrainUnderWay(status);
+            requireNoLastCopies(status);
         }
         return Mover.departure(Mover.successors(status, node),
                 force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, status.directory().version()));
+    }
+
+    private void requireNoLastCopies(ClusterStatus status) {
+        List<Integer> shards = status.lastCopies(node);
+        if (!shards.isEmpty()) {
+            throw CliException.failed(NodeDrain.lastCopies(node, shards) + ". Run `hawser node drain " + node
+                    + "`, which waits until it has; --force removes it regardless.");
+        }
     }
 
     /** A drain waits while the archive cannot be read back, and a removal would then give up what it waits for. */

@@ -45,6 +45,13 @@ public final class NodeSafeToStop extends AdminCommand {
         print(new Verdict(needing.isEmpty(), stopping, needing), needing.isEmpty()
                 ? "It is safe to stop " + Names.nodes(stopping) + "."
                 : "Not safe: " + sparing.describe() + ".");
+        for (int node : stopping) {
+            List<Integer> shards = status.lastCopies(node);
+            if (!shards.isEmpty()) {
+                terminal().note("hawser: " + NodeDrain.lastCopies(node, shards)
+                        + ". Drain it before you empty its data folder.");
+            }
+        }
         if (!needing.isEmpty()) {
             exitFailed();
         }

@@ -1,16 +1,17 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far the shards that a node leads are archived.
+ * How far the shards that a node leads are archived, and what it keeps of them all.
  *
  * @param trouble why its last use of the store failed, or empty
  * @param directoryVersion through which it has read the directory back from the store
  */
-public record ArchiveReport(String trouble, long directoryVersion, List<Shard> shards) {
+public record ArchiveReport(String trouble, long directoryVersion, List<Shard> shards, KeptLogs kept) {
     /**
      * One of the tenants' shards.
      *

@@ -464,7 +464,8 @@ public final class Archiver {
         // A new leader does not know the lag until it has looked.
         return new ArchiveReport(shards.histories.health.trouble(), publisher.version(),
                 shards.all().stream().filter(shard -> led.containsKey(shard.id) && backlog(shard).look.after() >= 0)
-                        .map(shard -> report(shard, backlog(shard))).toList());
+                        .map(shard -> report(shard, backlog(shard))).toList(),
+                trimming.readBack.kept());
     }
 
     private ArchiveReport.Shard report(HostedShard shard, Unarchived backlog) {

@@ -1,10 +1,12 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.directory.Build;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,7 @@ final class ReadBackIndex {
         long overtakenThrough;
     }
 
+    private final ShardSet set;
     private final Loop loop;
     private final ReadBackPass first;
     private final ReadBackPass second;
@@ -53,6 +57,7 @@ final class ReadBackIndex {
 
     /** @param onReached hears of a shard that has been read as far as was needed */
     ReadBackIndex(ShardSet set, LostObjects lostObjects, Lane lane, Consumer<HostedShard> onReached) {
+        this.set = set;
         loop = set.loop;
         store = loop.directory.archive();
         ReadBackPass.Shared shared = new ReadBackPass.Shared(set, lostObjects, lane, this::newest, () -> store,
@@ -118,13 +123,34 @@ final class ReadBackIndex {
      */
     boolean mayGiveUpLog(HostedShard shard, boolean isNeeded) {
         long certified = TrimSchedule.certified(shard);
-        if (loop.directory.level() < Build.FOURTH_LEVEL || certified <= loop.store.trims().trimmed(shard.id)
-                || certified <= trimmableThrough(shard)
-                || (!hasMoved() && certified <= state(shard).overtakenThrough)) {
+        if (loop.directory.level() < Build.FOURTH_LEVEL || certified <= spareThrough(shard)) {
             return true;
         }
         wantLately(shard, certified, isNeeded);
         return false;
+    }
+
+    private long spareThrough(HostedShard shard) {
+        return Math.max(Math.max(loop.store.trims().trimmed(shard.id), trimmableThrough(shard)),
+                hasMoved() ? 0 : state(shard).overtakenThrough);
+    }
+
+    /** For the commands that let a node go, which gives up all its logs. */
+    KeptLogs kept() {
+        if (loop.directory.archive() == null || loop.directory.level() < Build.FOURTH_LEVEL) {
+            return KeptLogs.NONE;
+        }
+        return KeptLogs.of(Stream.concat(set.all().stream(), set.former.all().stream())
+                .filter(shard -> shard.id != Shards.DIRECTORY).map(this::kept));
+    }
+
+    private KeptLogs.Log kept(HostedShard shard) {
+        long trimmed = loop.store.trims().trimmed(shard.id);
+        // It will read everything again once it has left.
+        boolean isLeaving = shard.equals(set.get(shard.id))
+                && !loop.directory.topology().placement(shard.id).target().contains(loop.self());
+        return new KeptLogs.Log(shard.id, trimmed, isLeaving ? trimmed : spareThrough(shard),
+                TrimSchedule.certified(shard), shard.committed());
     }
 
     /** Spares a member that is behind this replica's trim the readings that the trim took, which an outage would not allow. */

@@ -33,6 +33,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.NodeReport;
+import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
@@ -194,6 +195,7 @@ public final class AdminOperations {
                         node.trustTrouble()),
                         report.alarms(), node.alarms().recent())
                 .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();
+        ArchiveReport archive = engine.archiveReport().get();
         return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
                 cpuNanos, report.electionsWon(), engine.store().health() == Store.Health.FULL, report.unreachable(),
                 byReason, bySender, alarms,
@@ -202,9 +204,9 @@ public final class AdminOperations {
                 report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
-                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()), report.backfilling(),
+                report.copiedPerSecond(), node.archive().describe(archive), report.backfilling(),
                 report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent(),
-                histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()));
+                histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()), archive.kept());
     }
 
     private static NodeHistories histories(NodeReport report) {

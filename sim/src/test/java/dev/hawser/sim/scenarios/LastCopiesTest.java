@@ -20,8 +20,11 @@ import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.records.Change;
+import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
@@ -31,6 +34,7 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -288,6 +292,58 @@ class LastCopiesTest {
                     () -> leavers.stream().noneMatch(LastCopiesTest::hasCopy));
             assertArrayEquals(sound, objects(s).get(volume));
         });
+    }
+
+    /** The operator removes each as soon as the commands' rule allows. */
+    @Test
+    void formerMembersAreNotLetGoWithTheLastCopies() {
+        playReadAhead((s, volume) -> {
+            s.endChecks();
+            List<Machine> leavers = members(s);
+            byte[] sound = objects(s).get(volume).clone();
+            flipABit(s, volume);
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.moveAndWait(s.d, s.e, s.nodes.get(5));
+            leavers.stream().filter(leaver -> mayGo(s, leaver)).forEach(leaver -> remove(s, leaver));
+            s.run(10 * SECOND);
+            objects(s).remove(volume);
+            s.within(30 * SECOND, "it is written again", () -> objects(s).containsKey(volume));
+            assertArrayEquals(sound, objects(s).get(volume));
+            s.within(30 * SECOND, "they delete their copies",
+                    () -> leavers.stream().noneMatch(LastCopiesTest::hasCopy));
+            leavers.forEach(leaver -> assertTrue(mayGo(s, leaver)));
+        });
+    }
+
+    @Test
+    void onlyTheLastMemberThatKeepsAVolumeIsHeldBack() {
+        playReadAhead((s, _) -> {
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            s.moveAndWait(s.a, s.b, s.d);
+            restart(s, List.of(s.a));
+            assertTrue(hasCopy(s.c) && mayGo(s, s.c) && mayGo(s, s.a));
+            s.moveAndWait(s.d, s.a, s.b);
+            s.until("D leads", () -> s.replica(s.d).takesProposals());
+            s.moveAndWait(s.d, s.a, s.e);
+            assertEquals(List.of(s.a), s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
+        });
+    }
+
+    private static boolean mayGo(Stage s, Machine machine) {
+        return kept(s, machine).lastCopies(machine.node, s.world.history.directory().topology(),
+                node -> kept(s, s.world.machine(node))).isEmpty();
+    }
+
+    private static KeptLogs kept(Stage s, Machine machine) {
+        CompletableFuture<ArchiveReport> report = machine.boot().engine().archiveReport();
+        s.until("the node reports", report::isDone);
+        return report.join().kept();
+    }
+
+    private static void remove(Stage s, Machine machine) {
+        s.operator.order(new Change.RemoveNode(machine.node, s.world.history.directory().version()));
+        s.until("it is removed", () -> s.world.history.directory().topology().node(machine.node).removed());
+        s.world.scrap(machine);
     }
 
     /** D and E skip the volume, which was sound when it was first read. */

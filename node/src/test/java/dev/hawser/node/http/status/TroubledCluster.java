@@ -9,6 +9,7 @@ import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.PositionLag;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
@@ -86,6 +87,6 @@ final class TroubledCluster {
                 new NodeTraffic(30_000, new NodeTraffic.Work(12_000, 5000, node == 77 ? 250_000 : 25_000),
                         new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
                         node == 77 ? 45 : 0),
-                NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3))));
+                NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3))), KeptLogs.NONE);
     }
 }
