@@ -194,7 +194,7 @@ events when the audit's 60 s ran out. It was still advancing, and no page had be
 Client errors came with all nodes killed, or with two faults at once, except for 107 during a `repair` in the failed run. On so
 busy a machine, such a stall lasted up to 23 s, and one after two nodes were killed up to 1.4 s. In `moves`, the 300 moves took
 24 s. `frames-in-flight` needs a large machine: on 10 busy cores the proxies held about 40,000 records, and the run stopped there.
-Sampled every few seconds, no node had dropped a frame under its [ration](../docs/operating/configuration.md#limits-on-connections).
+Sampled every few seconds, no node had dropped a frame under its [ration](../docs/reference/connections.md#limits-on-connections).
 
 Five more runs, beside those, added faults that are not in the command. They broke no rule in 23 minutes and 89 faults.
 

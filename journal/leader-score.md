@@ -11,7 +11,7 @@ A node judged itself by its heartbeats' round trips, its syncs, its pauses, the 
 - On 450 machines, 794 of 3,072 shards changed leader in a minute with no fault. We infer that this was the balancing by idle time, the only rule that needs no fault.
 - Beside links that were held for 7 s, a pause of 0.8 s made 546 elections and a stall of 3.8 s. A successor needed a voter that had yet to hear the resignation.
 
-[The manual](../docs/operating/health.md) describes what replaced them. Five verdicts became one, and the forecast of idle time is gone. The code did not
+[The manual](../docs/reference/health.md) describes what replaced them. Five verdicts became one, and the forecast of idle time is gone. The code did not
 shrink: timing commits, trying links and preferring zones add about 300 lines more than were removed.
 
 ## Method

@@ -7,7 +7,7 @@ predicates from which each leader worked out by itself whether to go. None saw a
 ten made 60% of the slow appends, with ordinary round trips, little idle time and much stolen. And when five nodes were frozen
 together for 1.5 s, each woke to find its own loop and disk overdue, called itself unhealthy, and 771 elections followed.
 
-Now a node reaches [one verdict](../docs/operating/health.md) with one backoff, and one `Balancer` orders every hand-over.
+Now a node reaches [one verdict](../docs/reference/health.md) with one backoff, and one `Balancer` orders every hand-over.
 
 ## Method
 

@@ -115,6 +115,6 @@ public final class Lockout {
         return CliException.failed("a newer authority than the one in " + secrets.location() + " has been published."
                 + " If it is yours, run this with its file. If not, the thief owns the cluster, and no command can take"
                 + " it back: stop every node now, and see \"The thief took the cluster\" in"
-                + " docs/operating/operating.md");
+                + " docs/operating/stolen-keys.md");
     }
 }

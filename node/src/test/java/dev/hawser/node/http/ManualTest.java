@@ -123,7 +123,7 @@ class ManualTest {
         find("(hawser_\\w+)", rules).forEach(name -> assertTrue(served.contains(name), name));
         find("(?:reason|code|le)=~?\"([^\"]+)\"", rules).stream().flatMap(values -> Stream.of(values.split("\\|")))
                 .forEach(value -> assertTrue(scrape.contains('"' + value + '"'), value));
-        find("`(hawser_\\w+)", Files.readString(DOCS.resolve("operating/monitoring.md")))
+        find("`(hawser_\\w+)", Files.readString(DOCS.resolve("reference/metrics.md")))
                 .forEach(name -> assertTrue(served.contains(name), name));
     }
 
