@@ -14,7 +14,7 @@ final class Pacer {
     private static final long LONGEST_BURST_NANOS = 1_000_000;
 
     private final long zero;
-    private long longestLag;
+    private long[] longestLags = {};
     private double cores;
 
     /** @param zero when the warm-up ends, by {@link System#nanoTime()} */
@@ -46,9 +46,11 @@ final class Pacer {
         Supplier<Op> measured = workload.operations(seed);
         Duration cpuBefore = cpu();
         long end = workload.durationNanos();
+        longestLags = new long[(int) Math.ceilDiv(end, Recorder.SECOND)];
         for (Op op = measured.get(); op.atNanos() < end; op = measured.get()) {
             if (part.owns(op.stream())) {
-                longestLag = Math.max(longestLag, waitFor(op.atNanos(), shortestSleep));
+                int second = (int) (op.atNanos() / Recorder.SECOND);
+                longestLags[second] = Math.max(longestLags[second], waitFor(op.atNanos(), shortestSleep));
                 issue.accept(op, op.atNanos());
             }
         }
@@ -56,9 +58,9 @@ final class Pacer {
         cores = (double) cpu().minus(cpuBefore).toNanos() / now();
     }
 
-    /** The latest that an operation left. If it is large, this process and not the cluster was the limit. */
-    long longestLagNanos() {
-        return longestLag;
+    /** The latest that an operation of that second left. If it is large, this process and not the cluster was the limit. */
+    double lagMillis(int second) {
+        return second < longestLags.length ? longestLags[second] / 1e6 : 0;
     }
 
     /** The CPU that this process used. */

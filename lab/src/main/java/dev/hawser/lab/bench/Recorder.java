@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class Recorder {
     private final List<Latencies> appends;
     private final List<Latencies> usage;
     private final List<Latencies> reads;
-    private final Latencies deliveries = new Latencies();
+    private final List<Latencies> deliveries;
     private final Latencies scans = new Latencies();
     private final Latencies refusals = new Latencies();
     private final Map<String, LongAdder> failures = new ConcurrentHashMap<>();
@@ -39,6 +40,7 @@ final class Recorder {
         long seconds = Math.ceilDiv(durationNanos, SECOND);
         appends = Stream.generate(Latencies::new).limit(seconds).toList();
         usage = Stream.generate(Latencies::new).limit(seconds).toList();
+        deliveries = Stream.generate(Latencies::new).limit(seconds).toList();
         reads = Stream.generate(Latencies::new).limit(seconds).toList();
     }
 
@@ -87,12 +89,12 @@ final class Recorder {
     /** The group got an event this long after it was appended. */
     void delivered(long now, long lagNanos) {
         if (now - lagNanos >= 0) {
-            deliveries.answered(lagNanos);
+            deliveries.get((int) Math.min((now - lagNanos) / SECOND, deliveries.size() - 1)).answered(lagNanos);
         }
     }
 
     void undelivered() {
-        deliveries.missed();
+        deliveries.getLast().missed();
     }
 
     /** A wrong answer counts whenever it comes, in the warm-up too. */
@@ -120,7 +122,7 @@ final class Recorder {
                 sums(readFailures),
                 duplicates.sum(), wrong, List.copyOf(wrongExamples),
                 Math.max(durationNanos, lastAcknowledged.get()) / 1e9, stalls.longestNanos() / 1e6, stalls.notable(),
-                pacer.longestLagNanos() / 1e6, pacer.cores(), server, audit);
+                IntStream.range(0, appends.size()).mapToObj(pacer::lagMillis).toList(), pacer.cores(), server, audit);
     }
 
     private void record(Latencies latencies, long tookNanos, Reply reply) {

@@ -1,6 +1,7 @@
 package dev.hawser.lab.bench;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.directory.records.Outcome;
 import java.util.List;
@@ -22,9 +23,11 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         Percentiles usageMs, Percentiles groupLagMs, Percentiles refusalMs, List<String> wrongExamples,
         double generatorLagMs, double generatorCores,
         Measurement.Run run, @JsonInclude(JsonInclude.Include.NON_NULL) Audit.@Nullable Outcome audit,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Second> timeline) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Second> timeline,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Span> minutes) {
 
     private static final int WINDOW_SECONDS = 5;
+    private static final int MINUTE_SECONDS = 60;
     private static final double WINDOW_P99_LIMIT_MS = 25;
     private static final double P999_LIMIT_MS = 100;
     private static final double USAGE_P99_LIMIT_MS = 100;
@@ -47,17 +50,41 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         }
     }
 
+    /** The latencies of some consecutive seconds. */
+    record Span(Percentiles appendMs, Percentiles readMs, Percentiles usageMs, Percentiles groupLagMs) {
+        @JsonProperty
+        boolean withinLimit() {
+            return appendMs.meetsLimit() && readMs.meetsLimit() && usageMs.worstWindowP99() <= USAGE_P99_LIMIT_MS
+                    && groupLagMs.max() <= GROUP_LAG_LIMIT_MS;
+        }
+    }
+
+    /** All parts' latencies, for each second. */
+    private record Seconds(List<Latencies> appends, List<Latencies> reads, List<Latencies> usage,
+            List<Latencies> deliveries, double missMs) {
+        Span span(int from, int to) {
+            return new Span(Percentiles.of(appends.subList(from, to), missMs),
+                    Percentiles.of(reads.subList(from, to), missMs), Percentiles.of(usage.subList(from, to), missMs),
+                    Percentiles.of(deliveries.subList(from, to), missMs));
+        }
+
+        List<Span> minutes() {
+            return IntStream.iterate(0, from -> from < appends.size(), from -> from + MINUTE_SECONDS)
+                    .mapToObj(from -> span(from, Math.min(from + MINUTE_SECONDS, appends.size()))).toList();
+        }
+    }
+
     /** The requests that were due in one second. The latencies are of those that were answered. */
     record Second(int second, long appends, long appendsMissed, double appendP50Ms, double appendP99Ms,
             double appendMaxMs, long reads, long readsMissed, double readP50Ms, double readP99Ms, double readMaxMs,
-            long usage, long usageMissed, double usageP99Ms,
+            long usage, long usageMissed, double usageP99Ms, double groupLagMs,
             @JsonInclude(JsonInclude.Include.NON_NULL) Stalls.@Nullable Stall stall) {
-        static Second of(int second, Latencies appends, Latencies usage, Latencies reads,
+        static Second of(int second, Latencies appends, Latencies usage, Latencies reads, Latencies deliveries,
                 Stalls.@Nullable Stall stall) {
             return new Second(second, appends.answers(), appends.misses(), appends.answeredMillis(50),
                     appends.answeredMillis(99), appends.answeredMillis(100), reads.answers(), reads.misses(),
                     reads.answeredMillis(50), reads.answeredMillis(99), reads.answeredMillis(100), usage.answers(),
-                    usage.misses(), usage.answeredMillis(99), stall);
+                    usage.misses(), usage.answeredMillis(99), deliveries.answeredMillis(100), stall);
         }
     }
 
@@ -77,35 +104,33 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         long acknowledged = offered - unknown - total(refused);
         long wrong = parts.stream().mapToLong(Measurement::wrong).sum();
         double rate = acknowledged / most(parts, Measurement::elapsedSeconds);
-        Percentiles appendMs = Percentiles.of(appends, run.timeoutMs());
-        Percentiles readMs = Percentiles.of(reads, run.timeoutMs());
-        Percentiles usageMs = Percentiles.of(usage, run.timeoutMs());
-        Percentiles groupLagMs = Percentiles
-                .of(List.of(Latencies.sum(parts.stream().map(Measurement::deliveries).toList())), run.timeoutMs());
+        List<Latencies> deliveries = bySecond(parts, Measurement::deliveries);
+        Seconds seconds = new Seconds(appends, reads, usage, deliveries, run.timeoutMs());
+        Span whole = seconds.span(0, appends.size());
         Map<String, Long> readsRefused = byCode(parts, Measurement::readFailures);
         Measurement.ServerUse server = parts.stream().map(Measurement::server).filter(Objects::nonNull).findFirst()
                 .orElse(null);
         Map<Integer, Stalls.Stall> stalls = parts.stream().flatMap(part -> part.stalls().stream())
                 .collect(Collectors.toMap(Stalls.Stall::second, stall -> stall, Stalls.Stall.LONGER));
-        return new Report(offered, acknowledged, total(refused), unknown, wrong, round(rate), appendMs, readMs,
+        return new Report(offered, acknowledged, total(refused), unknown, wrong, round(rate), whole.appendMs(),
+                whole.readMs(),
                 round(most(parts, Measurement::longestStallMs)), server == null ? null : server.elections(),
                 server == null ? null : server.handOvers(),
                 server == null || acknowledged == 0 ? null : round(server.cores() * 1e6 / rate),
-                wrong == 0 && appendMs.meetsLimit() && readMs.meetsLimit()
-                        && usageMs.worstWindowP99() <= USAGE_P99_LIMIT_MS && groupLagMs.max() <= GROUP_LAG_LIMIT_MS,
-                refused,
+                wrong == 0 && whole.withinLimit(), refused,
                 parts.stream().mapToLong(Measurement::duplicates).sum(), allReads.answers() + allReads.misses(),
                 total(readsRefused), readsRefused, scans.answers() + scans.misses(),
-                Percentiles.of(List.of(scans), run.timeoutMs()), usageMs, groupLagMs,
+                Percentiles.of(List.of(scans), run.timeoutMs()), whole.usageMs(), whole.groupLagMs(),
                 Percentiles.of(List.of(refusals), 0),
                 parts.stream().flatMap(part -> part.wrongExamples().stream()).toList(),
-                round(most(parts, Measurement::generatorLagMs)),
+                round(most(parts, part -> part.generatorLagMs().stream().reduce(0.0, Math::max))),
                 round(parts.stream().mapToDouble(Measurement::generatorCores).sum()), run, audit(parts),
                 IntStream.range(0, withTimeline ? appends.size() : 0)
                         .mapToObj(
                                 second -> Second.of(second, appends.get(second), usage.get(second), reads.get(second),
-                                        stalls.get(second)))
-                        .toList());
+                                        deliveries.get(second), stalls.get(second)))
+                        .toList(),
+                withTimeline ? seconds.minutes() : List.of());
     }
 
     /** Whether the run is void: an answer was wrong, or the audit could not finish. */
