@@ -19,11 +19,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * A Java agent with which a node keeps at most so many MiB of its own data folder in the page cache. It needs no privilege.
+ * A Java agent with which a node keeps at most so many MiB of its own data folder in the page cache, or with "index/N" an Nth
+ * of its index's size. It needs no privilege.
  * Ten times a second it evicts stretches at random, the log's first. That is harder on hot pages than the kernel would be.
  */
 @SuppressWarnings("restricted")
 public final class CacheCap {
+    private static final String SHARE = "index/";
     private static final int PAGE_BYTES = 4096;
     private static final int STRETCH_BYTES = 2 << 20;
     private static final int MADV_PAGEOUT = 21;
@@ -34,12 +36,14 @@ public final class CacheCap {
 
     private CacheCap() {}
 
-    public static void premain(String mebibytes) {
+    public static void premain(String cap) {
         Thread.ofPlatform().daemon().name("cache-cap").start(() -> {
             while (true) {
                 LockSupport.parkNanos(100_000_000);
                 try {
-                    evictBeyond(Long.parseLong(mebibytes) << 20);
+                    evictBeyond(cap.startsWith(SHARE)
+                            ? indexBytes() / Long.parseLong(cap.substring(SHARE.length()))
+                            : Long.parseLong(cap) << 20);
                 } catch (NoSuchFileException e) {
                     // The node has just closed or deleted it.
                 } catch (IOException e) {
@@ -47,6 +51,11 @@ public final class CacheCap {
                 }
             }
         });
+    }
+
+    private static long indexBytes() throws IOException {
+        return dataFiles().stream().filter(file -> file.getFileName().toString().startsWith("index-"))
+                .mapToLong(file -> file.toFile().length()).sum();
     }
 
     private static void evictBeyond(long cap) throws IOException {
