@@ -50,6 +50,12 @@ the feed: a connector that is turned to another feed or cluster fails, and does 
 
 Accepting a restore's loss is off by default, because Kafka then holds events that Hawser does not, and someone must know that.
 
+## The source's timestamps
+
+At first a record's timestamp was its event's `occurred_at`, so that a round trip kept it. That lost events on a broker with default limits. Of 101 events that
+had occurred 30 days before, retention deleted all at its next check. One event dated tomorrow failed the task, since Kafka 4 refuses a timestamp over an hour ahead.
+The time of the append would do the same to any backlog older than the retention. So the producer sets the timestamp, and both times are headers.
+
 ## Tests
 
 Each of these changes was planted, and failed its test: an id without the timestamp, committing the offsets of held records, and a

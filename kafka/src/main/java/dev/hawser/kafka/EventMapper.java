@@ -2,6 +2,7 @@ package dev.hawser.kafka;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
+import java.time.Instant;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -47,16 +48,16 @@ final class EventMapper {
         Event event = stored.event();
         Headers headers = new ConnectHeaders().addString(TENANT, stored.tenant()).addString(STREAM, stored.stream())
                 .addString(VERSION, Long.toString(stored.version())).addString("hawser.id", event.id())
-                .addString("hawser.type", event.type()).addString("hawser.format", event.json() ? "json" : "binary");
+                .addString("hawser.type", event.type()).addString("hawser.format", event.json() ? "json" : "binary")
+                .addString("hawser.time", Instant.ofEpochMilli(stored.timeMillis()).toString());
         if (event.hasMetadata()) {
             headers.addString("hawser.metadata", event.metadataText());
         }
         if (event.occurredAt() != null) {
             headers.addString("hawser.occurred_at", event.occurredAt().toString());
         }
-        // Kafka refuses a timestamp before 1970.
-        long timestamp = Math.max(0, stored.occurredAt().toEpochMilli());
+        // The producer sets the timestamp. Kafka deletes records for an old one, and refuses one that is ahead.
         return new SourceRecord(CursorOffset.PARTITION, offset, topic.fill(stored), null, Schema.STRING_SCHEMA,
-                stored.stream(), Schema.BYTES_SCHEMA, event.data(), timestamp, headers);
+                stored.stream(), Schema.BYTES_SCHEMA, event.data(), null, headers);
     }
 }

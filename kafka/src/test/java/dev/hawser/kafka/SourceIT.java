@@ -10,7 +10,9 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -26,23 +28,42 @@ class SourceIT extends Rig {
         hawser.append("whole", "other", "Paid", "0");
         hawser.append("whole", "Zoë", "Viewed", "1");
         hawser.client.append("whole", "Zoë", List.of(Event.json("pay-1", "Paid", "1.10").withMetadata("{\"a\": 1}")));
-        Instant occurred = Instant.now().minusSeconds(60);
-        hawser.client.append("whole", "Zoë", List.of(Event.json("pay-2", "Paid", "2").withOccurredAt(occurred),
-                Event.json("pay-3", "Paid", "3").withOccurredAt(Instant.EPOCH.minusSeconds(1))));
         worker.put("whole", hawser.source("whole", "hawser.stream=Zoë", "hawser.types=Paid, Refunded",
                 "hawser.profile.file", "hawser.profile.text=" + Files.readString(Path.of(hawser.profile("whole")))));
 
-        List<ConsumerRecord<String, String>> records = broker.read("whole-out", 3);
-        assertEquals(List.of(occurred.toEpochMilli(), 0L),
-                List.of(records.get(1).timestamp(), records.get(2).timestamp()));
-        ConsumerRecord<String, String> record = records.getFirst();
+        ConsumerRecord<String, String> record = broker.read("whole-out", 1).getFirst();
         assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
-        assertEquals(hawser.events("whole").get(2).timeMillis(), record.timestamp());
         assertEquals(
                 Map.of("hawser.tenant", "whole", "hawser.stream", "Zoë", "hawser.version", "2", "hawser.id", "pay-1",
-                        "hawser.type", "Paid", "hawser.format", "json", "hawser.metadata", "{\"a\": 1}"),
-                Stream.of(record.headers().toArray())
-                        .collect(Collectors.toMap(Header::key, header -> new String(header.value(), UTF_8))));
+                        "hawser.type", "Paid", "hawser.format", "json", "hawser.metadata", "{\"a\": 1}",
+                        "hawser.time", Instant.ofEpochMilli(hawser.events("whole").get(2).timeMillis()).toString()),
+                headers(record));
+    }
+
+    @Test
+    void aRecordIsAsOldAsItsCopyWheneverItsEventOccurred() throws Exception {
+        hawser.createTenant("dated", 1);
+        List<Instant> times = Stream
+                .of(Instant.now().minus(Duration.ofDays(30)), Instant.now().plus(Duration.ofDays(1)),
+                        Instant.EPOCH.minusSeconds(1))
+                .map(time -> time.truncatedTo(ChronoUnit.MILLIS)).toList();
+        hawser.client.append("dated", "s",
+                times.stream().map(time -> Event.json("at-" + time, "Paid", "1").withOccurredAt(time)).toList());
+        long beforeCopy = System.currentTimeMillis();
+        worker.put("dated", hawser.source("dated"));
+
+        List<ConsumerRecord<String, String>> records = broker.read("dated-out", times.size());
+        assertEquals(times,
+                records.stream().map(record -> Instant.parse(headers(record).get("hawser.occurred_at"))).toList());
+        long afterCopy = System.currentTimeMillis();
+        for (ConsumerRecord<String, String> record : records) {
+            assertTrue(record.timestamp() >= beforeCopy && record.timestamp() <= afterCopy, record.toString());
+        }
+    }
+
+    private static Map<String, String> headers(ConsumerRecord<String, String> record) {
+        return Stream.of(record.headers().toArray())
+                .collect(Collectors.toMap(Header::key, header -> new String(header.value(), UTF_8)));
     }
 
     @Test
