@@ -46,6 +46,12 @@ The TypeScript runs were 2.5 s each, on nodes that did not yet pack appends into
 With packing, one run of 4 s at 30,000 events of 400 bytes a second took the nodes 133 µs for a single append and 66 for an event in a batch of 100.
 That is half, and **the target of a third is missed** in that run. It had only 4 s of warm-up, so it includes compiling.
 
+## What follows a conflict
+
+**Wrong guess.** The clients took a version conflict as proof that no try would write the rest of its stream, and called the rest `skipped`. A delayed first try disproved that:
+the caller stored the refused event at the right version, and the late try passed it as a duplicate and wrote the next. Only an id conflict lasts. After any other failure,
+an append that some try may have carried is `outcome_unknown`.
+
 ## Each call's time
 
 These are medians in ms of one second of calls, one at a time, with events of 1 KB. Three cold nodes and the caller shared three cores of a busy machine, so compare only within the table.

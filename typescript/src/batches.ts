@@ -79,10 +79,22 @@ export async function sendBatch(cluster: Cluster, tenant: string, items: Item[])
   });
 }
 
+/** A version conflict does not: once the caller has stored those events anew, a late try finds a duplicate and goes on. */
+function barsEveryTry(failure: unknown): boolean {
+  return (
+    failure instanceof HawserError &&
+    (failure.code === 'skipped' ? barsEveryTry(failure.cause) : failure.code === 'id_conflict')
+  );
+}
+
 function skipped(cause: unknown, inDoubt: boolean): HawserError {
-  return inDoubt && cause instanceof OutcomeUnknownError
-    ? cause
-    : new HawserError('skipped', 'not written, because an earlier append to its stream in this batch did not succeed', {
-        cause,
-      });
+  if (inDoubt && !barsEveryTry(cause))
+    return cause instanceof OutcomeUnknownError ? cause : new OutcomeUnknownError(cause);
+  return new HawserError(
+    'skipped',
+    'not written, because an earlier append to its stream in this batch did not succeed',
+    {
+      cause,
+    },
+  );
 }

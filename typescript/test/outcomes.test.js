@@ -220,6 +220,29 @@ test("a batch's failures are retried in order, and are definite only if no try m
   }
 });
 
+test('a try that is still out can get past a version conflict, but not past an id conflict', async (t) => {
+  const appends = [{ expectedVersion: 0 }, {}, {}].map((guard, i) => ({
+    stream: 's',
+    ...guard,
+    events: { id: `${i}`, data: 1 },
+  }));
+  const skipped = problem(424, 'skipped');
+  for (const [earlier, code, later] of [
+    [[], 'version_conflict', 'skipped'],
+    [[unclear['a 504']], 'version_conflict', 'outcome_unknown'],
+    [[unclear['a 504']], 'id_conflict', 'skipped'],
+  ]) {
+    const { tenant } = await scripted(t, [
+      ...earlier,
+      gives({ ...problem(409, code), current_version: 1 }, skipped, skipped),
+    ]);
+    assert.deepEqual(
+      (await tenant.appendBatch(appends)).map((result) => result.error.code),
+      [code, later, later],
+    );
+  }
+});
+
 test('an older node takes appends one by one, and its 404 does not say that an event is missing', async (t) => {
   const { tenant } = await scripted(t, [
     (call) => (call.url.endsWith('/events') ? saves(call) : call.refuse(404, 'not_found')),

@@ -94,7 +94,8 @@ public final class BatchTally {
      */
     public Reply.Batch conclude(boolean unanswered, boolean strict) {
         List<Reply> results = new ArrayList<>(best.size());
-        // For each stream with an append that has not succeeded: whether no attempt can have written that one.
+        // For each stream with an append that has not succeeded: whether no attempt can ever get past it. A version
+        // conflict is no such bar: once the caller has stored those events anew, a late attempt finds a duplicate.
         Map<String, Boolean> stopped = new HashMap<>();
         for (int i = 0; i < best.size(); i++) {
             String stream = appends.get(i).stream();
@@ -102,7 +103,7 @@ public final class BatchTally {
             boolean doubt = unanswered || inDoubt.get(i);
             Reply result = barred == null ? first(i, doubt, strict) : later(i, doubt && !barred);
             if (result instanceof Reply.Failure failure) {
-                stopped.put(stream, failure.code() != ErrorCode.OUTCOME_UNKNOWN);
+                stopped.merge(stream, failure.code() == ErrorCode.ID_CONFLICT, Boolean::logicalOr);
             }
             results.add(result);
         }

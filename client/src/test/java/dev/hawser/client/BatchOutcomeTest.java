@@ -47,6 +47,8 @@ class BatchOutcomeTest extends ClientFixture {
             "false, outcome_unknown misrouted misrouted, disk_full, outcome_unknown skipped unavailable",
             "false, outcome_unknown outcome_unknown new, disk_full skipped duplicate, outcome_unknown outcome_unknown new",
             "false, outcome_unknown, id_conflict skipped disk_full, id_conflict skipped outcome_unknown",
+            "false, outcome_unknown, version_conflict skipped new, version_conflict outcome_unknown new",
+            "false, outcome_unknown skipped new, version_conflict skipped new, version_conflict skipped new",
             "false, new unavailable new, disk_full skipped duplicate, new unavailable new",
             "true, outcome_unknown skipped duplicate, duplicate new duplicate, outcome_unknown outcome_unknown duplicate"})
     void twoAttemptsAreCombined(boolean strict, String first, String second, String told) {
