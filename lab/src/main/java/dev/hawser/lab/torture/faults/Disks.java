@@ -106,7 +106,7 @@ final class Disks {
         step.note("emptied " + node);
     }
 
-    private static void restore(Step step, int node) throws IOException {
+    private static void restore(Step step, int node) throws IOException, InterruptedException {
         step.rig.putBackDisk(node);
         step.note("rolled back " + node);
     }

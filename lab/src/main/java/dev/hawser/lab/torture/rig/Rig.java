@@ -212,20 +212,22 @@ public final class Rig implements Closeable {
         return folder.resolve("old-disk-" + node);
     }
 
-    public void copyDisk(int node) throws IOException {
+    public void copyDisk(int node) throws IOException, InterruptedException {
         replace(copyOfDisk(node), cluster.node(node).data());
     }
 
-    public void putBackDisk(int node) throws IOException {
+    public void putBackDisk(int node) throws IOException, InterruptedException {
         replace(cluster.node(node).data(), copyOfDisk(node));
     }
 
-    private static void replace(Path folder, Path with) throws IOException {
+    /** Java's own copy would fill the holes of sparse files, which come to gigabytes for each node. */
+    private static void replace(Path folder, Path with) throws IOException, InterruptedException {
         Folders.delete(folder);
-        try (Stream<Path> files = Files.walk(with)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, folder.resolve(with.relativize(file)));
-            }
+        Process copy = new ProcessBuilder("cp", "-a", with.toString(), folder.toString()).redirectErrorStream(true)
+                .start();
+        String complaint = new String(copy.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (copy.waitFor() != 0) {
+            throw new IOException(complaint.strip());
         }
     }
 
