@@ -11,5 +11,7 @@
 - **Narrowed again.** All HTTPS was excused during `evict`, and at a node for all of its joining, draining or return. Now a node is judged from when `/readyz` passes until its removal is ordered.
   An eviction excuses only an append's unknown outcome, until every member has heard. Nothing then failed: 104,215 calls beside seven evictions, two retirements, three repairs and nine additions,
   on four cores (seeds 20270401 and 20270402). None needed that excuse; it stays because the leader's keys end at once, and a write under way may be unknown. A node that was judged before it was ready refused, rightly.
+- **Why the last excuse stays.** To remove it, a removal would have to wait for the leader's answers, which P9 forbids for an untrusted node, or the log would have to say which request wrote an event.
+  Otherwise the node must guess, which was [L17](l17-first-append-called-duplicate.md). That reason does not cover a node that waits out its 5 s, so such a 504 is now judged.
 - **Test.** The cases of `Rule.DISTURBED` in `CheckerTest`. `TortureTest` requires that some calls were judged.
 - **Cost.** An HTTPS call of the rig waits 10 s, not 4, so that a node's own 5 s end first.

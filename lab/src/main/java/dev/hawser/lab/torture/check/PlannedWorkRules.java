@@ -63,10 +63,14 @@ final class PlannedWorkRules {
                 .findFirst().orElse(null);
     }
 
-    /** An append that a node had passed on to the evicted leader is a write under way, whose outcome may be unknown. */
+    /**
+     * A node may not believe the evicted leader's answer to an append that it passed on. When it asks the next leader, it
+     * cannot tell its own first try from an earlier request. That takes an election, not all of the node's time.
+     */
     private static boolean isCutOff(Line line, Line.Planned work) {
         return work.evicting() && line instanceof Line.Append append && append.call().via() == Call.Via.HTTP
-                && append.call().failedWith(ErrorCode.OUTCOME_UNKNOWN);
+                && append.call().failedWith(ErrorCode.OUTCOME_UNKNOWN)
+                && append.call().end() - append.call().start() < FORWARDING_MICROS;
     }
 
     /** When the work's first phase began. Each ends as the next starts. */

@@ -299,6 +299,8 @@ class CheckerTest {
             bad("so does a call over HTTPS", Rule.DISTURBED, MOVE, givenUp(HTTP, 1, 5, "outcome_unknown")),
             good("the same at a node that is removed or down", MOVE, givenUp(HTTP, 2, 5, "outcome_unknown")),
             good("the same as a leader is evicted", EVICTION, givenUp(HTTP, 1, 5, "outcome_unknown")),
+            bad("the node waits out its time then", Rule.DISTURBED, EVICTION,
+                    givenUp(HTTP, 1, 5_000_000, "outcome_unknown")),
             bad("a refusal then", Rule.DISTURBED, EVICTION, givenUp(HTTP, 1, 5, "unavailable")),
             bad("the client does not know then", Rule.DISTURBED, EVICTION, givenUp(CLIENT, 0, 5, "outcome_unknown")),
             bad("a read is cut off then", Rule.DISTURBED, EVICTION,
