@@ -36,6 +36,18 @@ Suppose that the orders were given from another copy of the authority's folder, 
 so by [the earlier argument](bugs/lost-move-is-served-twice.md#what-the-nodes-alone-cannot-rule-out) it recovers in both runs or in neither. A secret that can be copied cannot know what its copies have signed.
 
 So the command refuses wherever it can see that the roster is not the whole record: the file is missing, cut short, or lacks a member. An older copy that has every known member cannot be told from the current one,
-and the manual makes the current roster a precondition.
+and the manual makes the current roster a precondition. `CutOffNodesTest` shows that loss, and is expected to fail.
 
-A departure is compared by directory index, which names no history. A second recovery that goes back to a history which the first gave up could take another change of that node's state for the departure. That has no test.
+## Two histories
+
+The first version stored a departure as the directory index of the node's last change of state, and took any later change for the departure. But an index names no history. With one recovery, some drains, and a second
+recovery from a disk of the history that the first gave up, `CutOffNodesTest` had one version acknowledged twice. A second script did the same with no drain: the given-up history had removed two nodes, so they did not count as silent.
+
+| Option | Verdict |
+|---|---|
+| Store the order's index and hash | They are not known until the order has taken effect. |
+| Store the order's id, and look for it in the directory's audit list | Chosen for departures. The list is never cut, and every release gives it. |
+| Store the id of each recovery, and refuse a directory that lacks the last | A command that died before any node had its record could not be run again. |
+| Let a recovery mark the admissions and departures that it gives up, and refuse a directory that has one | Chosen. It also covers a node's number that has gone to another machine, which no count of numbers can. That case has no test of its own. |
+
+The cost is that a drain which was lost or refused stays in the roster even once it is ordered again. Every later recovery then needs each node's answer or `--gone`, until the roster is made afresh.

@@ -35,6 +35,7 @@ public final class Evidence {
 
     final AdminClient calls;
     private @Nullable DirectoryView known;
+    private List<Integer> holdersOfKnown = List.of();
     private boolean knownIsConfirmed;
     private boolean pastFirstLevel;
     /** No directory older than this session's last order will do. */
@@ -90,9 +91,15 @@ public final class Evidence {
         return (known == null ? bestDirectory() : known).topology();
     }
 
+    /** The nodes that gave the topology last seen, the most advanced first. Others may be in another history. */
+    public List<Integer> holdersOfLastSeen() {
+        return holdersOfKnown;
+    }
+
     private DirectoryPoll.Result poll() {
         DirectoryPoll.Result poll = Calls.await(new DirectoryPoll(calls).take(known));
         known = poll.view();
+        holdersOfKnown = poll.agreeing();
         knownIsConfirmed = poll.confirmed();
         return poll;
     }

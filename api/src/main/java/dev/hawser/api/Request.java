@@ -314,12 +314,13 @@ public sealed interface Request {
                 "removals", "access",
                 "credentials",
                 "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",
-                "recovery-directory", "recovery-directory-lacks", RECEIPT);
+                "recovery-directory", "recovery-directory-lacks", "recovery-node-orders", RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
                 "vouch", "lost-disks", "peer-hints", "bundle-memory",
                 "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
-                "recovery-directory-lacks", "recovery-accept-loss", "recovery-halt", "recovery-archived-orders",
+                "recovery-directory-lacks", "recovery-node-orders", "recovery-accept-loss", "recovery-halt",
+                "recovery-archived-orders",
                 "recovery-archived-ends", "recovery-found");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */

@@ -2,15 +2,16 @@ package dev.hawser.admin.pki;
 
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -25,19 +26,27 @@ public record RosterFile(Path path) {
         if (Files.notExists(path)) {
             return Roster.EMPTY;
         }
-        SettingsFile file = new SettingsFile(path, "roster", List.of("node", "departure", "fewest-members"));
+        SettingsFile file = new SettingsFile(path, "roster",
+                List.of("node", "admission", "departure", "given-up", "fewest-members"));
         return new Roster(Set.copyOf(file.all("node", Integer::valueOf)),
-                file.all("departure", RosterFile::departure).stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)),
+                new NodeOrders(orders(file, "admission"), orders(file, "departure"), orders(file, "given-up")),
                 file.required("fewest-members", Integer::valueOf));
     }
 
-    private static Map.Entry<Integer, Long> departure(String value) {
-        String[] words = value.split(" +", -1);
-        if (words.length != 2) {
-            throw new IllegalArgumentException("it takes a node and a directory version");
+    private static Set<Id128> orders(SettingsFile file, String name) throws IOException {
+        return Set.copyOf(file.all(name, RosterFile::order));
+    }
+
+    private static Id128 order(String hex) {
+        if (hex.length() != 32) {
+            throw new IllegalArgumentException("it takes an order's id, of 32 hexadecimal digits");
         }
-        return Map.entry(Integer.valueOf(words[0]), Long.valueOf(words[1]));
+        return new Id128(HexFormat.fromHexDigitsToLong(hex, 0, 16), HexFormat.fromHexDigitsToLong(hex, 16, 32));
+    }
+
+    private static String lines(String name, Set<Id128> orders) {
+        return orders.stream().map(id -> "%s = %016x%016x\n".formatted(name, id.high(), id.low())).sorted()
+                .collect(Collectors.joining());
     }
 
     /** The required line comes last, so a copy that was cut short is refused. Callers take turns. */
@@ -45,8 +54,9 @@ public record RosterFile(Path path) {
         Roster roster = load().plus(entries);
         StringBuilder text = new StringBuilder("# A recovery needs this file. Keep it with the authority file.\n");
         new TreeSet<>(roster.nodes()).forEach(node -> text.append("node = " + node + "\n"));
-        new TreeMap<>(roster.departures())
-                .forEach((node, since) -> text.append("departure = " + node + " " + since + "\n"));
+        text.append(lines("admission", roster.orders().admissions()))
+                .append(lines("departure", roster.orders().departures()))
+                .append(lines("given-up", roster.orders().givenUp()));
         PrivateFiles.replace(path, text + "fewest-members = " + roster.fewestMembers() + "\n");
         return roster;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
@@ -24,7 +25,7 @@ public final class ClusterUpgrade extends AdminCommand {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus status = admin.status();
-        admin.secrets().addToRoster(admin.cluster(), Roster.of(status.topology()));
+        admin.secrets().addToRoster(admin.cluster(), Roster.of(status.topology(), list(admin, AdminClient::audit)));
         int level = status.level();
         IntSummaryStatistics known = status.reports().values().stream()
                 .mapToInt(report -> report.version().newestLevel()).summaryStatistics();

@@ -44,7 +44,7 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--gone", paramLabel = "N", description = "With --accept-loss: give your word that this node is stopped, and will never run from its data folder again. If it is only cut off, a shard may be served twice. It may be repeated.")
     private List<Integer> gone = new ArrayList<>();
 
-    @Option(names = "--without-roster", description = "With --accept-loss: go on although the authority's roster is missing or incomplete. First stop every node that `status` does not list.")
+    @Option(names = "--without-roster", description = "With --accept-loss: go on although the authority's roster is missing, incomplete or of another history. First stop every node that `status` does not list.")
     private boolean withoutRoster;
 
     @Option(names = "--without-archive", description = "With --accept-loss: go on although the archive's store is down. Until `archive flush` succeeds, a restore may bring back what was given up.")

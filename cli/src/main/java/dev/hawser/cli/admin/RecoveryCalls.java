@@ -5,6 +5,7 @@ import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.engine.recovery.DirectoryCopy;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.node.operations.RecoveryOperations;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -41,6 +43,12 @@ record RecoveryCalls(Admin admin) {
         return fromAll(List.of(node), RecoveryOperations.DIRECTORY_LACKS,
                 _ -> new WireWriter().list(positions, LogPosition::write),
                 in -> in.list(positions.size(), LogPosition::read)).getOrDefault(node, positions);
+    }
+
+    NodeOrders nodeOrders(int node) {
+        return Objects.requireNonNull(
+                fromAll(List.of(node), RecoveryOperations.NODE_ORDERS, _ -> new WireWriter(), NodeOrders::read)
+                        .get(node));
     }
 
     /** By shard, and then by node. */

@@ -13,6 +13,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.engine.recovery.LogCopy;
@@ -117,7 +118,7 @@ final class Salvage {
 
     /** Returns the records, once their shards serve. */
     List<RecoveryRecord> run() throws IOException, InterruptedException {
-        requireFewSilent();
+        var _ = requireFewSilent();
         boolean directoryIsDue = isDue(status.shard(Shards.DIRECTORY));
         List<Integer> nodes = status.reports().keySet().stream()
                 .filter(node -> directoryIsDue || consent.lost.contains(node)).toList();
@@ -143,10 +144,13 @@ final class Salvage {
         return recoverAll();
     }
 
-    /** The archive cannot show that no order was lost, since a move can finish before its order is there. */
-    private void requireFewSilent() throws IOException {
+    /**
+     * The archive cannot show that no order was lost, since a move can finish before its order is there. Returns what a recovery of the
+     * directory would add to the roster.
+     */
+    private Roster requireFewSilent() throws IOException {
         if (!consent.putBack && status.shard(Shards.DIRECTORY).serving()) {
-            return;
+            return Roster.EMPTY;
         }
         RosterFile file = admin.secrets().roster(admin.cluster());
         Roster roster = file.load();
@@ -158,7 +162,15 @@ final class Salvage {
                     + " that last changed the nodes. Failing that, stop every node that `hawser status` does not list, and"
                     + " add --without-roster to `hawser node vouch --accept-loss`");
         }
-        SilentNodes silent = SilentNodes.of(status.topology(), roster, status.reports().keySet(), consent.gone);
+        NodeOrders applied = roster.orders().equals(NodeOrders.NONE) ? NodeOrders.NONE : appliedOrders();
+        if (roster.hasGivenUp(applied) && !consent.withoutRoster) {
+            throw CliException.failed("nothing was recovered, since the directory has changes of nodes that an earlier"
+                    + " recovery gave up, so nodes that it does not list may still serve shards. Stop every node that"
+                    + " `hawser status` does not list at its address, and add --without-roster to"
+                    + " `hawser node vouch --accept-loss`");
+        }
+        SilentNodes silent = SilentNodes.of(status.topology(), applied, roster, status.reports().keySet(),
+                consent.gone);
         if (silent.couldServeAShard()) {
             int last = silent.nodes().getLast();
             throw CliException.failed("nothing was recovered, since " + RecoveryAdvice.of(silent)
@@ -166,6 +178,17 @@ final class Salvage {
                     + last + ": " + status.silent().getOrDefault(last,
                             "only the roster lists it, so reconnect it to the others, or stop it and name it with --gone"));
         }
+        Roster afterwards = roster.recoveringFrom(applied);
+        return afterwards.equals(roster) ? Roster.EMPTY : afterwards;
+    }
+
+    private NodeOrders appliedOrders() {
+        List<Integer> holders = admin.evidence().holdersOfLastSeen();
+        if (holders.isEmpty()) {
+            throw CliException.failed("no node gives the directory, or it is changing; run this again");
+        }
+        requireThisRelease(holders);
+        return new RecoveryCalls(admin).nodeOrders(holders.getFirst());
     }
 
     /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
@@ -181,12 +204,13 @@ final class Salvage {
 
     private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {
         // The best copy of the directory may have brought more nodes, or smaller replica sets.
-        requireFewSilent();
+        Roster afterwards = requireFewSilent();
         if (!consent.dryRun) {
             new RecoveryCalls(admin)
                     .acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
         }
         if (isDue(status.shard(Shards.DIRECTORY))) {
+            admin.secrets().addToRoster(admin.cluster(), consent.dryRun ? Roster.EMPTY : afterwards);
             recover(List.of(Shards.DIRECTORY));
             awaitServing();
         }

@@ -50,6 +50,31 @@ class RosterTest {
     }
 
     @Test
+    void itDoesNotReturnToChangesOfNodesThatItGaveUp() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 1, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            Path backup = cluster.bundle(1).resolve("backup");
+            LostMajorityTest.backUp(cluster, 1);
+            Path before = Files.move(backup, dir.resolve("before"));
+            cluster.ok(add(cluster));
+            LostMajorityTest.backUp(cluster, 1);
+            Path after = Files.move(backup, dir.resolve("after"));
+
+            Files.move(before, backup);
+            LostMajorityTest.putBack(cluster, "directory-.*\n", 1);
+            cluster.awaitAtRest();
+            cluster.ok(PUT_BACK + " --gone 2");
+
+            Files.move(cluster.bundle(1).resolve("lost-data"), dir.resolve("first-lost"));
+            Files.move(after, backup);
+            LostMajorityTest.putBack(cluster, "directory-.*\n", 1);
+            cluster.awaitAtRest();
+            cluster.refused(PUT_BACK + " --gone 2", "that an earlier recovery gave up");
+            assertTrue(cluster.ok(PUT_BACK + " --gone 2 --without-roster").err().contains("Recovered the directory"));
+        }
+    }
+
+    @Test
     void withoutTheRosterNothingIsRecoveredByDefault() throws Exception {
         try (var cluster = new OperatedCluster(dir, 1, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
             cluster.ok("tenant create acme");

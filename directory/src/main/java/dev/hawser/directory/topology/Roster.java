@@ -1,11 +1,9 @@
 package dev.hawser.directory.topology;
 
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.protocol.Shards;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -13,21 +11,19 @@ import java.util.stream.IntStream;
  * What the authority has signed that adds a node or may shrink a replica set. It is stored before the order is sent, and apart from the
  * nodes, so it still bounds where a shard can be once the directory has lost that order. See {@code journal/authority-roster.md}.
  *
- * @param departures for each node that was told to leave, its {@link NodeEntry#since} before the last such order
  * @param fewestMembers the size of the smallest set that was ordered in place of a larger one
  */
-public record Roster(Set<Integer> nodes, Map<Integer, Long> departures, int fewestMembers) {
+public record Roster(Set<Integer> nodes, NodeOrders orders, int fewestMembers) {
     public static final Roster EMPTY = ofNodes(Set.of());
 
     public static Roster ofNodes(Set<Integer> nodes) {
-        return new Roster(nodes, Map.of(), Shards.MAX_MEMBERS);
+        return new Roster(nodes, NodeOrders.NONE, Shards.MAX_MEMBERS);
     }
 
-    /** Covers every order behind this topology. Any change of a node's state may have been a departure, or followed one. */
-    public static Roster of(Topology topology) {
+    /** Covers every order that a copy of the directory has applied. */
+    public static Roster of(Topology topology, List<Outcome> audit) {
         return new Roster(topology.nodes().stream().map(NodeEntry::id).collect(Collectors.toSet()),
-                topology.nodes().stream().filter(node -> node.since() > 0)
-                        .collect(Collectors.toMap(NodeEntry::id, node -> node.since() - 1)),
+                NodeOrders.appliedIn(audit),
                 topology.placements().stream().map(Placement::generations).flatMapToInt(Roster::shrunkenSizes).min()
                         .orElse(Shards.MAX_MEMBERS));
     }
@@ -38,11 +34,8 @@ public record Roster(Set<Integer> nodes, Map<Integer, Long> departures, int fewe
     }
 
     public Roster plus(Roster other) {
-        Set<Integer> allNodes = new TreeSet<>(nodes);
-        allNodes.addAll(other.nodes);
-        Map<Integer, Long> latest = new TreeMap<>(departures);
-        other.departures.forEach((node, since) -> latest.merge(node, since, Math::max));
-        return new Roster(allNodes, latest, Math.min(fewestMembers, other.fewestMembers));
+        return new Roster(NodeOrders.union(nodes, other.nodes), orders.plus(other.orders),
+                Math.min(fewestMembers, other.fewestMembers));
     }
 
     /** The members that were admitted without this roster. If there are any, it may have missed other orders too. */
@@ -50,8 +43,17 @@ public record Roster(Set<Integer> nodes, Map<Integer, Long> departures, int fewe
         return topology.members().stream().map(NodeEntry::id).filter(node -> !nodes.contains(node)).toList();
     }
 
-    boolean hasDepartureAfter(Topology topology) {
-        return departures.entrySet().stream().anyMatch(
-                each -> !topology.hasNode(each.getKey()) || topology.node(each.getKey()).since() <= each.getValue());
+    /** The roster to store before the directory is recovered from a copy that has applied these orders. */
+    public Roster recoveringFrom(NodeOrders applied) {
+        return new Roster(nodes, orders.givingUpAllBut(applied), fewestMembers);
+    }
+
+    /** If so, nodes that those orders removed may have served since, and other machines may have the numbers that they gave out. */
+    public boolean hasGivenUp(NodeOrders applied) {
+        return orders.gaveUpAnyOf(applied);
+    }
+
+    boolean hasDepartureBeyond(NodeOrders applied) {
+        return !applied.departures().containsAll(orders.departures());
     }
 }

@@ -18,26 +18,28 @@ public record SilentNodes(List<Integer> nodes, int excess) {
 
     /** By the directory alone, which is all that {@code status} has. */
     public static SilentNodes of(Topology topology, Collection<Integer> answering) {
-        return of(topology, Roster.ofNodes(topology.members().stream().map(NodeEntry::id).collect(Collectors.toSet())),
+        return of(topology, NodeOrders.NONE,
+                Roster.ofNodes(topology.members().stream().map(NodeEntry::id).collect(Collectors.toSet())),
                 answering, List.of());
     }
 
     /** Also allows for the orders that only the roster has. The operator has declared the {@code gone} nodes destroyed. */
-    public static SilentNodes of(Topology topology, Roster roster, Collection<Integer> answering,
+    public static SilentNodes of(Topology topology, NodeOrders applied, Roster roster, Collection<Integer> answering,
             Collection<Integer> gone) {
         List<Integer> silent = Stream.concat(topology.members().stream().map(NodeEntry::id),
                 roster.nodes().stream().filter(node -> !topology.hasNode(node)))
                 .filter(node -> !answering.contains(node) && !gone.contains(node)).sorted().toList();
         return new SilentNodes(silent,
-                Math.max(0, silent.size() - Shards.majority(fewestMembers(topology, roster)) + 1));
+                Math.max(0, silent.size() - Shards.majority(fewestMembers(topology, applied, roster)) + 1));
     }
 
     /** While a node leaves, a shard gives up the seat of each absent newcomer with no further order, down to its last member. */
-    private static int fewestMembers(Topology topology, Roster roster) {
+    private static int fewestMembers(Topology topology, NodeOrders applied, Roster roster) {
         boolean leaving = topology.placements().stream().flatMap(placement -> placement.hosts().stream())
                 .map(topology::node)
                 .anyMatch(node -> node.removed() || node.state() == NodeState.DRAINING);
-        if (leaving || roster.hasDepartureAfter(topology) || !roster.lacks(topology).isEmpty()) {
+        if (leaving || roster.hasDepartureBeyond(applied) || roster.hasGivenUp(applied)
+                || !roster.lacks(topology).isEmpty()) {
             return 1;
         }
         return topology.placements().stream()

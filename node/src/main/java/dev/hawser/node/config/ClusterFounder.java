@@ -100,7 +100,7 @@ public final class ClusterFounder {
                 List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
                 List.of());
         AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
-        RosterFile.beside(adminProfile(out), genesis.cluster()).add(Roster.of(genesis.topology()));
+        RosterFile.beside(adminProfile(out), genesis.cluster()).add(Roster.of(genesis.topology(), List.of()));
         admin.save(adminProfile(out));
         return new Founded(genesis, admin, authority, bundles);
     }

@@ -113,7 +113,7 @@ public final class ClusterRestorer {
         TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);
         Path profile = ClusterFounder.adminProfile(out);
         AuthorityFile.save(AuthorityFile.beside(profile), admin.cluster(), inForce);
-        RosterFile.beside(profile, cluster).add(Roster.of(directory.topology()));
+        RosterFile.beside(profile, cluster).add(Roster.of(directory.topology(), directory.audit()));
         // What the old profile knew of the directory may be from after the cut.
         new Profile(admin.cluster(), ClusterFounder.seeds(nodes), inForce.stream().map(Authority::ca).toList(),
                 authority.issueClient(cluster), fresh == null ? admin.key() : fresh.text(directory.version()),

@@ -2,6 +2,7 @@ package dev.hawser.node.operations;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoverySteps;
@@ -20,6 +21,7 @@ public final class RecoveryOperations {
     public static final String COPIES = "recovery-copies";
     public static final String DIRECTORY_COPY = "recovery-directory";
     public static final String DIRECTORY_LACKS = "recovery-directory-lacks";
+    public static final String NODE_ORDERS = "recovery-node-orders";
     public static final String ACCEPT_LOSS = "recovery-accept-loss";
     public static final String HALT = "recovery-halt";
     public static final String FOUND = "recovery-found";
@@ -38,6 +40,7 @@ public final class RecoveryOperations {
         operations.registerForAdmins(DIRECTORY_COPY,
                 (_, _) -> node.step((recoveries, out) -> recoveries.directoryCopy().write(out)));
         operations.registerForAdmins(DIRECTORY_LACKS, (_, call) -> node.lacking(new WireReader(call.body())));
+        operations.registerForAdmins(NODE_ORDERS, (_, _) -> node.nodeOrders());
         operations.registerForAuthority(ACCEPT_LOSS, (_, _) -> node.step((recoveries, _) -> recoveries.acceptLoss()));
         operations.registerForAuthority(HALT, (_, call) -> node.halt(new WireReader(call.body())));
         operations.registerForAuthority(FOUND, (_, call) -> node.found(new WireReader(call.body())));
@@ -54,6 +57,12 @@ public final class RecoveryOperations {
         return step((_, out) -> out.list(
                 asked.stream().filter(each -> !engine.directory().hasApplied(Shards.DIRECTORY, each)).toList(),
                 LogPosition::write));
+    }
+
+    private Reply nodeOrders() {
+        WireWriter out = new WireWriter();
+        NodeOrders.appliedIn(engine.directory().audit()).write(out);
+        return new Reply.Result(out.toBytes());
     }
 
     private Reply halt(WireReader in) throws InterruptedException, ExecutionException {

@@ -16,6 +16,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
@@ -49,11 +50,15 @@ public final class Operator {
         this.world = world;
         dice = world.dice;
         lastNode = world.shape.nodes();
-        roster = Roster.of(world.history.directory().topology());
+        roster = Roster.of(world.history.directory().topology(), world.history.directory().audit());
     }
 
     Roster roster() {
         return roster;
+    }
+
+    void recoverFrom(NodeOrders applied) {
+        roster = roster.recoveringFrom(applied);
     }
 
     /** Whether every order has been applied or refused. */
@@ -68,8 +73,9 @@ public final class Operator {
     public void order(List<? extends Change> changes, Consumer<Outcome> then) {
         world.trace(() -> "operator: " + changes.stream().map(Change::summary).toList());
         waiting++;
-        roster = roster.plus(RosterEntries.of(changes, topology()));
-        submit(new SignedCommand(Id128.random(dice), "operator", 0, List.copyOf(changes)), then);
+        SignedCommand command = new SignedCommand(Id128.random(dice), "operator", 0, List.copyOf(changes));
+        roster = roster.plus(RosterEntries.of(command, topology()));
+        submit(command, then);
     }
 
     private void submit(SignedCommand command, Consumer<Outcome> then) {
@@ -157,7 +163,7 @@ public final class Operator {
     }
 
     void restored() {
-        roster = Roster.of(topology());
+        roster = Roster.of(topology(), world.history.directory().audit());
         lastNode = topology().nodes().size();
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.sim.faults;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.recovery.LogCopy;
@@ -64,12 +65,16 @@ public final class Salvager {
             Consumer<RecoveryRecord> signed, Predicate<Boot> handed) {
         boolean mayLackOrders = shard == Shards.DIRECTORY
                 || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
+        Directory best = directory(nodes);
+        NodeOrders applied = NodeOrders.appliedIn(best.audit());
         if (mayLackOrders
-                && SilentNodes
-                        .of(topology(nodes), operator.roster(), nodes.stream().map(Boot::node).toList(), List.of())
-                        .couldServeAShard()) {
-            world.trace(() -> "operator: shard " + shard + " is not recovered, since too many nodes are silent");
+                && (operator.roster().hasGivenUp(applied) || SilentNodes.of(best.topology(), applied,
+                        operator.roster(), nodes.stream().map(Boot::node).toList(), List.of()).couldServeAShard())) {
+            world.trace(() -> "operator: shard " + shard + " is not recovered, since other nodes may serve it");
             return null;
+        }
+        if (shard == Shards.DIRECTORY) {
+            operator.recoverFrom(applied);
         }
         long command = world.dice.nextLong();
         RecoveryPlan plan = plan(shard, nodes, recoveries -> recoveries.copies(Set.of(shard)));
@@ -113,8 +118,12 @@ public final class Salvager {
     }
 
     private static Topology topology(List<Boot> nodes) {
+        return directory(nodes).topology();
+    }
+
+    private static Directory directory(List<Boot> nodes) {
         return nodes.stream().map(boot -> boot.engine().directory()).max(Comparator.comparingLong(Directory::version))
-                .orElseThrow().topology();
+                .orElseThrow();
     }
 
     private <T> Map<Integer, T> ask(List<Boot> nodes, Function<RecoverySteps, T> step) {

@@ -218,6 +218,11 @@ public final class History {
         return commits;
     }
 
+    /** For a script in which the directory goes on from a shorter copy. */
+    public void follow(Directory copy) {
+        directory = copy;
+    }
+
     void see(Directory copy) {
         if (copy.version() > directory.version() && !isForged(copy.position())) {
             directory = copy;

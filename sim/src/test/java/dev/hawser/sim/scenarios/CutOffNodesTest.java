@@ -4,14 +4,18 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -23,6 +27,8 @@ class CutOffNodesTest {
 
     /** Where C's copy of the directory ends. */
     private LogPosition known;
+    private Machine[] emptied;
+    private Operator recovering;
 
     private void play(Consumer<Stage> script) {
         Stage.play(Shape.plain(6, 3, 1), s -> {
@@ -33,6 +39,7 @@ class CutOffNodesTest {
             s.endsDown();
             known = s.c.boot().engine().directory().position();
             s.c.kill();
+            recovering = s.operator;
             script.accept(s);
         });
     }
@@ -97,19 +104,84 @@ class CutOffNodesTest {
     @Test
     void norDoesOneThatLostDrainsShrank() {
         play(s -> {
-            s.moveAndWait(s.a, s.b, s.d);
-            s.operator.order(Stream.of(s.c, s.e, s.nodes.getLast(), s.a, s.b)
-                    .map(node -> new Change.DrainNode(node.node)).toList(), _ -> {});
-            s.until("D alone has the shard",
-                    () -> s.world.history.directory().topology().placement(0).hosts().equals(Stage.ids(s.d)));
-            loseTheOrders(s, s.d);
-            assertFalse(recoverWithout(s, DIRECTORY, s.d));
-            assertFalse(isServedTwice(s, s.d), TWICE);
-            assertEquals(2, s.commit(s.d).version());
+            loseDrainsToD(s);
+            assertWaitsFor(s, s.d);
         });
     }
 
-    private static void assertWaitsFor(Stage s, Machine... far) {
+    @Test
+    void anotherHistorysChangesDoNotPassForTheLostDrains() {
+        play(s -> {
+            Runnable findTheDisk = giveUp(s,
+                    s.allBut(s.d).stream().map(node -> new Change.RestoreNode(node.node)).toList());
+            loseDrainsToD(s);
+            findTheDisk.run();
+            assertWaitsFor(s, s.d);
+        });
+    }
+
+    @Test
+    void nodesThatOnlyAGivenUpHistoryRemovedServeNoRecoveredShard() {
+        play(s -> {
+            Machine[] far = {s.d, s.e, s.nodes.getLast()};
+            Runnable findTheDisk = giveUp(s,
+                    List.of(Change.RemoveNode.byForce(s.d.node), Change.RemoveNode.byForce(s.e.node)));
+            loseAMoveTo(s, far);
+            findTheDisk.run();
+            assertWaitsFor(s, far);
+        });
+    }
+
+    /** No rule can help: see {@code journal/authority-roster.md}. */
+    @Test
+    void anOlderCopyOfTheRosterMissesTheDrains() {
+        play(s -> {
+            Operator elsewhere = new Operator(s.world);
+            loseDrainsToD(s);
+            recovering = elsewhere;
+            KnownBug.shows(TWICE, () -> assertWaitsFor(s, s.d));
+        });
+    }
+
+    /** Every disk is put back to before the order, and the directory is recovered. The result gives C its disk from after the order. */
+    private Runnable giveUp(Stage s, List<? extends Change> order) {
+        s.c.start();
+        s.settle();
+        List<Runnable> backups = s.nodes.stream().map(Machine::copyWithBundle).toList();
+        s.allBut(s.a, s.b, s.c).forEach(Machine::kill);
+        s.operator.order(order, outcome -> assertNull(outcome.refusal()));
+        s.until("the order is applied", s.operator::isIdle);
+        s.run(2 * SECOND);
+        LogPosition givenUp = s.c.boot().engine().directory().position();
+        Runnable disk = s.c.copyWithBundle();
+        backups.forEach(Runnable::run);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        s.world.history.acceptLoss(DIRECTORY, known.index());
+        assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(DIRECTORY));
+        s.run(5 * SECOND);
+        s.world.history.follow(s.a.boot().engine().directory());
+        known = s.c.boot().engine().directory().position();
+        s.c.kill();
+        return () -> {
+            disk.run();
+            known = givenUp;
+            empty(s, emptied);
+            s.c.start();
+            s.run(5 * SECOND);
+        };
+    }
+
+    private void loseDrainsToD(Stage s) {
+        s.moveAndWait(s.a, s.b, s.d);
+        s.operator.order(Stream.of(s.c, s.e, s.nodes.getLast(), s.a, s.b)
+                .map(node -> new Change.DrainNode(node.node)).toList(), _ -> {});
+        s.until("D alone has the shard",
+                () -> s.world.history.directory().topology().placement(0).hosts().equals(Stage.ids(s.d)));
+        loseTheOrders(s, s.d);
+    }
+
+    private void assertWaitsFor(Stage s, Machine... far) {
         boolean recovered = recoverWithout(s, DIRECTORY, far);
         assertFalse(isServedTwice(s, far), TWICE);
         assertFalse(recovered, "the directory may have moved too");
@@ -124,7 +196,8 @@ class CutOffNodesTest {
     private void loseTheOrders(Stage s, Machine... far) {
         s.run(2 * SECOND);
         s.isolate(far);
-        empty(s, s.allBut(far).stream().filter(node -> !node.equals(s.c)).toArray(Machine[]::new));
+        emptied = s.allBut(far).stream().filter(node -> !node.equals(s.c)).toArray(Machine[]::new);
+        empty(s, emptied);
         s.c.start();
         s.run(5 * SECOND);
         s.world.history.acceptLoss(DIRECTORY, s.world.history.log(DIRECTORY).size());
@@ -136,12 +209,12 @@ class CutOffNodesTest {
         s.run(5 * SECOND);
     }
 
-    private static boolean recoverWithout(Stage s, int shard, Machine... silent) {
-        return new Salvager(s.world, s.operator).recover(shard, s.allBut(silent).stream().map(Machine::boot).toList(),
+    private boolean recoverWithout(Stage s, int shard, Machine... silent) {
+        return new Salvager(s.world, recovering).recover(shard, s.allBut(silent).stream().map(Machine::boot).toList(),
                 List.of(), _ -> {}, _ -> true) != null;
     }
 
-    private static boolean isServedTwice(Stage s, Machine... far) {
+    private boolean isServedTwice(Stage s, Machine... far) {
         return recoverWithout(s, 0, far) && s.commit(s.a, s.b, s.c).version() == 2
                 && Stream.of(far).anyMatch(node -> s.ask(node, s.newAppend()) instanceof Reply.Appended);
     }
