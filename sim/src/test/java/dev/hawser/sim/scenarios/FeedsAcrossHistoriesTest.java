@@ -1,0 +1,130 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MICRO;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cursor that the shard's history holds is never called lost, whatever history the replica that is asked is in, or is leaving. */
+class FeedsAcrossHistoriesTest {
+    private static final Shape SHAPE = Shape.plain(6, 3, 1);
+
+    /** Keeps asking every running node, with and without a wait. */
+    private static final class Readers {
+        final List<Reply.FeedPage> pages = new ArrayList<>();
+        final Set<Machine> served = new HashSet<>();
+        private final Stage stage;
+        private final Anchor seen;
+
+        Readers(Stage stage, Anchor seen) {
+            this.stage = stage;
+            this.seen = seen;
+            stage.nodes.forEach(node -> IntStream.of(0, 0, 20).forEach(waitMillis -> ask(node, waitMillis)));
+        }
+
+        private void ask(Machine node, int waitMillis) {
+            var _ = stage.world.call(node.boot(), feed(stage, seen, waitMillis), reply -> {
+                if (reply instanceof Reply.Failure failure) {
+                    assertTrue(failure.code().isPassing() || failure.code() == ErrorCode.MISROUTED,
+                            node + " says " + failure);
+                } else {
+                    pages.add((Reply.FeedPage) reply);
+                    served.add(node);
+                }
+                stage.world.scheduler.after(stage.world.dice.nextLong(1, 4000) * MICRO, () -> ask(node, waitMillis));
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplicaThatMissedTheRecoverySendsItsReadersElsewhere(boolean moves) {
+        Stage.play(SHAPE, s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.a, s.b, s.d));
+            s.recover();
+            putBack(s, s::commit);
+            s.isolate(s.c);
+            recover(s, 0, s.allBut(s.c));
+            s.commit(s.a, s.b);
+            if (moves) {
+                s.moveAndWait(s.a, s.b, s.d);
+            }
+            Readers readers = new Readers(s, end(s, s.leader(s.allBut(s.c))));
+            s.never(3 * SECOND, "C serves", () -> readers.served.contains(s.c));
+            s.network.heal();
+            s.until("C joins or leaves", () -> moves ? s.replica(s.c) == null : readers.served.contains(s.c));
+            s.run(2 * SECOND);
+            assertTrue(readers.served.contains(s.a));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void readsThatSpanTheRecoveryOfALostMoveNameTheHistoryOfTheirEntries() {
+        Stage.play(SHAPE, s -> {
+            putBack(s, () -> s.moveAndWait(s.a, s.d, s.e));
+            Anchor before = end(s, s.leader(s.nodes));
+            Readers readers = new Readers(s, before);
+            recover(s, DIRECTORY, s.nodes);
+            long fork = recover(s, 0, s.nodes).from().index();
+            s.commit();
+            Anchor after = end(s, s.leader(s.nodes));
+            Readers later = new Readers(s, after);
+            s.run(2 * SECOND);
+
+            assertEquals(Set.of(s.a, s.b, s.c), later.served);
+            assertEquals(List.of(after.history()), readers.pages.stream().filter(page -> page.through() > fork)
+                    .map(Reply.FeedPage::history).distinct().toList());
+            assertTrue(after.history() != before.history());
+            s.endsDown();
+        });
+    }
+
+    /** Puts every disk back to before a step, and waits until the shard serves again. */
+    private static void putBack(Stage s, Runnable lost) {
+        IntStream.range(0, 5).forEach(_ -> s.commit());
+        s.run(2 * SECOND);
+        List<Runnable> copies = s.nodes.stream().map(Machine::copyWithBundle).toList();
+        lost.run();
+        s.endChecks();
+        copies.forEach(Runnable::run);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+    }
+
+    private static RecoveryRecord recover(Stage s, int shard, List<Machine> among) {
+        RecoveryRecord record = new Salvager(s.world, s.operator, true, List.of()).recover(shard,
+                among.stream().map(Machine::boot).toList(), List.of(), _ -> {}, _ -> true);
+        assertNotNull(record);
+        return record;
+    }
+
+    private static Anchor end(Stage s, Machine at) {
+        Reply.FeedPage page = assertInstanceOf(Reply.FeedPage.class, s.ask(at, feed(s, Anchor.START, 0)));
+        return page.anchorAt(page.through());
+    }
+
+    private static Request.Feed feed(Stage s, Anchor seen, int waitMillis) {
+        return new Request.Feed(s.key, Stage.TENANT, null, 0, seen.index(), 100, waitMillis, seen);
+    }
+}
