@@ -10,6 +10,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Inventory {
 
     private final List<NodeSpec> nodes = new ArrayList<>();
     private final Map<String, Long> lineOfAddress = new HashMap<>();
+    private final Map<String, String> spellings = new HashMap<>();
 
     private Inventory() {}
 
@@ -47,9 +49,9 @@ final class Inventory {
         String problem = Limits.nameProblem("zone", zone);
         require(problem == null, String.valueOf(problem));
         require(zone.equals(Terminal.printable(zone)), "the zone has a line break or another control character");
-        nodes.stream().map(NodeSpec::zone).filter(other -> other.equalsIgnoreCase(zone) && !other.equals(zone))
-                .findFirst().ifPresent(other -> require(false,
-                        "the zone \"" + zone + "\" is spelled \"" + other + "\" further up; use one spelling"));
+        String first = spellings.computeIfAbsent(folded(zone), _ -> zone);
+        require(zone.equals(first),
+                "the zone \"" + zone + "\" is spelled \"" + first + "\" further up; use one spelling");
         int count = number(row, "nodes", 1, MOST_NODES_PER_HOST);
         int port = number(row, "port", Ports.USUAL_BASE, Ports.LAST + 1 - count * Ports.PER_NODE);
         for (int i = 0; i < count; i++) {
@@ -60,6 +62,12 @@ final class Inventory {
             }
             nodes.add(node);
         }
+    }
+
+    /** Without what a slip of the keyboard changes: case, the width of letters, and punctuation or space at either end. */
+    private static String folded(String zone) {
+        return Normalizer.normalize(zone, Normalizer.Form.NFKC).toUpperCase(Locale.ROOT)
+                .replaceAll("^[\\p{P}\\p{Z}]+|[\\p{P}\\p{Z}]+$", "");
     }
 
     /** The lines that make a node listen on another host than the one that others dial, if one is given. */

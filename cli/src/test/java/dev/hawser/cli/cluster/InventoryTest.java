@@ -47,6 +47,8 @@ class InventoryTest {
             host,zone,port/a,z,65534         | line 2: port must be a whole number from 1 to 65533
             host,zone,port/a,z,10/A,y,12     | line 3: A:12 is already taken by line 2
             host,zone/a,east/b,East          | line 3: the zone "East" is spelled "east"
+            host,zone/a,east/b,east.         | line 3: the zone "east." is spelled "east"
+            host,zone/a,east/b,ｅａｓｔ      | line 3: the zone "ｅａｓｔ" is spelled "east"
             host,zone/a,z/host,zone          | line 3: the header is here a second time
             host,zone/a,"z                   | not valid CSV
             """)
