@@ -33,6 +33,8 @@ public final class PositionLags {
     private static final int MOST_POSITIONS = 1000;
     /** The first event usually decides. Other positions' saves may come before it. */
     private static final List<Integer> PAGE_LIMITS = List.of(1, 16, 256);
+    /** For one tenant's positions on one shard, beyond those. The next survey goes on where they run out. */
+    private static final int MOST_FURTHER_PAGES = 1000;
     private static final byte[] POSITIONS = Limits.POSITION_PREFIX.getBytes(StandardCharsets.UTF_8);
 
     /** A tenant's position, and when the oldest event that it has not passed was appended */
@@ -40,11 +42,24 @@ public final class PositionLags {
 
     private record Save(Id128 position, Store.Head head) {}
 
+    /** How far the search for one save's oldest unread event has come */
+    private static final class Search {
+        final String tenant;
+        /** For each shard, an index up to which no event waits. */
+        final Map<Integer, Long> clearThrough = new HashMap<>();
+        long unreadMillis = NOTHING_UNREAD;
+
+        Search(String tenant) {
+            this.tenant = tenant;
+        }
+    }
+
     private final LoopView loop;
     private final ShardsView shards;
     private final Store store;
     /** Until a position moves, the same event waits for it. That may be only in the archive by now. */
-    private Map<Save, Behind> known = Map.of();
+    private Map<Save, Search> known = Map.of();
+    private int furtherPages;
 
     public PositionLags(ShardsView shards, Store store) {
         this.shards = shards;
@@ -54,7 +69,7 @@ public final class PositionLags {
 
     /** Looks at every position, while {@code goesOn}. */
     public List<Behind> survey(BooleanSupplier goesOn) {
-        Map<Save, Behind> found = new HashMap<>();
+        Map<Save, Search> found = new HashMap<>();
         for (Tenant tenant : loop.directory.tenants()) {
             for (int id : tenant.shards().shards()) {
                 HostedShard shard = shards.get(id);
@@ -66,18 +81,19 @@ public final class PositionLags {
             }
         }
         known = found;
-        return List.copyOf(found.values());
+        return found.values().stream().filter(search -> search.unreadMillis != NOTHING_UNREAD)
+                .map(search -> new Behind(search.tenant, search.unreadMillis)).toList();
     }
 
-    private void survey(Tenant tenant, int shard, Map<Save, Behind> found) {
+    private void survey(Tenant tenant, int shard, Map<Save, Search> found) {
+        furtherPages = 0;
         for (Save save : read(tenant, history -> saves(history, tenant, shard), List.<Save>of())) {
-            Behind behind = known.get(save);
-            long unread = behind != null
-                    ? behind.unreadMillis
-                    : read(tenant, history -> oldestUnread(history, tenant, shard, save), NOTHING_UNREAD);
-            if (unread != NOTHING_UNREAD) {
-                found.put(save, new Behind(tenant.name(), unread));
+            Search search = Objects.requireNonNullElseGet(known.get(save), () -> new Search(tenant.name()));
+            if (search.unreadMillis == NOTHING_UNREAD) {
+                search.unreadMillis = read(tenant, history -> oldestUnread(history, tenant, shard, save, search),
+                        NOTHING_UNREAD);
             }
+            found.put(save, search);
         }
     }
 
@@ -101,7 +117,7 @@ public final class PositionLags {
                 .map(key -> new Save(key, history.head(shard, key))).toList();
     }
 
-    private long oldestUnread(History history, Tenant tenant, int shard, Save save) {
+    private long oldestUnread(History history, Tenant tenant, int shard, Save save, Search search) {
         Cursor cursor = PositionSaves.saved(history, shard, save.position, save.head.version(),
                 new Cursor.Feed(loop.cluster().toString(), tenant.name(), null));
         if (cursor == null) {
@@ -115,17 +131,19 @@ public final class PositionLags {
             HostedShard read = shards.get(ofAll ? slot : own.get(slot));
             if (read != null && read.isAnswering()) {
                 oldest = Math.min(oldest,
-                        firstUnread(history, read, cursor.feed(), tenant, cursor.place(slot).after()));
+                        firstUnread(history, read, cursor.feed(), tenant, cursor.place(slot).after(), search));
             }
         }
         return oldest;
     }
 
-    private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from) {
-        long after = from;
-        for (int i = 0; i < PAGE_LIMITS.size() && after < shard.committed(); i++) {
+    private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from,
+            Search search) {
+        long after = search.clearThrough.getOrDefault(shard.id, from);
+        for (int i = 0; after < shard.committed()
+                && (i < PAGE_LIMITS.size() || furtherPages++ < MOST_FURTHER_PAGES); i++) {
             Request.Feed request = new Request.Feed("", feed.tenant(), feed.stream(), shard.id, after,
-                    PAGE_LIMITS.get(i), 0, Anchor.START, feed.filter(), null);
+                    PAGE_LIMITS.get(Math.min(i, PAGE_LIMITS.size() - 1)), 0, Anchor.START, feed.filter(), null);
             Reply.FeedPage page = Objects.requireNonNull(
                     new FeedPages(loop, store, history, shard, request, feed.tenant() == null ? null : keeper.id())
                             .page(after, Anchor.UNKNOWN, _ -> true));
@@ -135,6 +153,7 @@ public final class PositionLags {
                 }
             }
             after = page.through();
+            search.clearThrough.put(shard.id, after);
         }
         return NOTHING_UNREAD;
     }
