@@ -123,6 +123,12 @@ public final class Importer {
         patienceNanos = patience.toNanos();
     }
 
+    /** Sends each append alone. That is slower, but verifiers from before level 4 can read the entries. Call it first. */
+    public Importer withoutBatches() {
+        batches = false;
+        return this;
+    }
+
     /** Runs on the caller's thread after each append that is stored. */
     public void onProgress(Runnable listener) {
         onProgress = listener;

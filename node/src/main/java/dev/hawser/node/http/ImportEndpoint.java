@@ -37,7 +37,7 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
         call.reserve(Resource.BYTES, (long) EVENT_OVERHEAD_BYTES * mostEvents(call.body()));
         Importer importer = new Importer((request, onReply) -> {
             var _ = backend.send(request).thenAccept(onReply);
-        }, key, PATIENCE);
+        }, key, PATIENCE).withoutBatches();
         long positionSaves;
         try {
             positionSaves = new EventLines(new Lines(call.body()), ignored, "the parameter ignore",

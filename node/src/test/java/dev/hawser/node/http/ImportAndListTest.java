@@ -12,6 +12,7 @@ import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Importer;
+import dev.hawser.client.ReadOptions;
 import dev.hawser.client.StreamList;
 import dev.hawser.directory.records.Access;
 import java.net.http.HttpRequest;
@@ -84,6 +85,16 @@ class ImportAndListTest {
         assertEquals("0", cluster.post(1, key, "/v1/import", "").text("events"));
         assertEquals(IntStream.range(0, 3000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(), cluster
                 .get(2, key, "/v1/tenants/moved/streams/s0/events?limit=1000").json().findValuesAsText("id"));
+    }
+
+    @Test
+    void importedStreamsShareNoEntrySinceEarlierVerifiersRefuseThose() {
+        String key = cluster.tenant("audited", 1);
+        assertEquals(200, cluster.post(1, key, "/v1/import", lines("audited", 0, 3)).status());
+        HawserClient client = cluster.nodes.admin().withKey(key);
+        assertEquals(3, IntStream.range(0, 3)
+                .mapToLong(n -> client.read("audited", "s" + n, ReadOptions.backward()).events().getFirst().index())
+                .distinct().count());
     }
 
     @Test
