@@ -49,5 +49,9 @@ A worker over HTTP does not remember its yield, so each of its pages takes a rou
 
 Any change of the roster is a whole save. With 32 workers on 4,096 shards, all of which moved each second, a save took 2,473 bytes on average. With 8 workers it took 7,502.
 
-A worker of the last release cannot read a partial save, and refuses a roster with a new field. So new workers' ids begin with 20 fixed bits, and saves are whole while any member's does not.
-An old worker that joins later is refused with `bad_token`, and writes nothing. Below level 4 the leader refuses a partial save, and the worker writes a whole one.
+A client of the last release cannot read a partial save. At first, saves were whole only while such a worker was in the roster, which its id gave away. That was wrong: an old worker that
+restarted beside HTTPS workers failed with `bad_token`, and the old `position list` showed a group with no workers. Now a node joins the saves for any backward read of one save, which is how
+every release loads a position. A new client that has seen a joined save asks for two next time, and so gets only the parts. A new kind of request would say that more plainly, but old nodes refuse it
+during a rolling upgrade. The join reads up to 63 more entries, as the leader's check of each save does; its time was not measured.
+
+Below level 4 the leader refuses a partial save, and the worker writes a whole one.

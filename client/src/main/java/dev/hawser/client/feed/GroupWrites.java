@@ -4,15 +4,14 @@ import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.PartialSave;
 import dev.hawser.client.HawserException;
+import dev.hawser.protocol.group.Roster;
+import dev.hawser.protocol.group.SaveId;
 import java.security.SecureRandom;
 
 /** Writes one worker's saves. In a wide feed they hold only the places that it has moved, unless the roster changes. */
 final class GroupWrites {
     /** Up to this width, a whole save is about a kilobyte. */
     private static final int NARROW = 64;
-    /** A worker of an earlier release cannot read a partial save. Its id is all random, while these begin alike. */
-    private static final long READS_PARTS = 0xA5C3E;
-    private static final int RANDOM_BITS = 44;
     private static final SecureRandom IDS = new SecureRandom();
 
     private final Positions positions;
@@ -26,7 +25,7 @@ final class GroupWrites {
     }
 
     static long newWorkerId() {
-        return (READS_PARTS << RANDOM_BITS) | (IDS.nextLong() >>> (Long.SIZE - RANDOM_BITS)) | 1;
+        return IDS.nextLong() | 1;
     }
 
     /** Replaces {@code old}, whose cursor is {@code from}, and returns what the position then holds. */
@@ -34,7 +33,6 @@ final class GroupWrites {
         long version = old.saved().version();
         String text = to.text();
         boolean mayBePartial = to.width() > NARROW && old.depth() < PartialSave.MOST_DEPTH && wholeSavesDue == 0
-                && roster.members().stream().allMatch(member -> member.id() >>> RANDOM_BITS == READS_PARTS)
                 && roster.equals(old.roster().savedBy(id.worker(), version + 1));
         if (mayBePartial && writePart(PartialSave.between(from, to, old.depth() + 1), id, version)) {
             return new Positions.Held(new Positions.Saved(text, version + 1), roster, id, old.depth() + 1);

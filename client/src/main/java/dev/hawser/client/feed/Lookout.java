@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.protocol.group.Roster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,8 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.protocol.group.Roster;
+import dev.hawser.protocol.group.SaveId;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

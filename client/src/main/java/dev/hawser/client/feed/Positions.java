@@ -5,11 +5,13 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
+import dev.hawser.client.Events;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.StreamList;
 import dev.hawser.client.VersionConflictException;
+import dev.hawser.protocol.group.Roster;
+import dev.hawser.protocol.group.SaveId;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -260,7 +262,7 @@ public final class Positions {
 
     /** An empty cursor deletes. */
     CompletableFuture<Saved> write(String name, String cursor, Roster roster, SaveId id, long expectedVersion) {
-        return append(name, cursor, roster, id.newEventId(), expectedVersion);
+        return append(name, cursor, roster, id.eventId(Events.newId()), expectedVersion);
     }
 
     private CompletableFuture<Saved> append(String name, String cursor, Roster roster, String eventId,

@@ -8,14 +8,17 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.protocol.group.JoinedSaves;
+import dev.hawser.protocol.group.Roster;
+import dev.hawser.protocol.group.SaveId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Reads what a position holds. A {@link PartialSave} needs the saves before it, back to a whole one. It keeps the last such
- * chain, so that a worker who looks again fetches only what is new.
+ * Reads what a position holds. At the first look a node joins any {@link PartialSave partial saves}. After that, a worker
+ * who looks again fetches only the saves that are new, and joins them here.
  */
 final class SaveChain {
     private final Feeds.Sender sender;
@@ -34,59 +37,64 @@ final class SaveChain {
 
     /** Version 0 is the newest. */
     CompletableFuture<Positions.Held> read(String stream, long version) {
-        return backward(stream, version, 1, null).thenCompose(newest -> newest.events().isEmpty()
-                ? CompletableFuture.completedFuture(Positions.Held.NOTHING)
-                : complete(new ArrayList<>(newest.events()), last, newest.token()));
+        List<StoredEvent> seen = last;
+        List<StoredEvent> known = !seen.isEmpty() && seen.get(0).stream().equals(stream) ? seen : List.of();
+        boolean inParts = known.size() > 1 || known.stream().anyMatch(save -> JoinedSaves.depthOf(save.event()) > 0);
+        return send(new Request.Read(key, tenant, stream, version, version == 0 && inParts ? 2 : 1, true, null))
+                .thenCompose(newest -> newest.events().isEmpty()
+                        ? CompletableFuture.completedFuture(Positions.Held.NOTHING)
+                        : complete(new ArrayList<>(), newest.events(), known, newest.token()));
     }
 
     /** The token keeps every read to one history of the log. */
-    private CompletableFuture<Positions.Held> complete(List<StoredEvent> chain, List<StoredEvent> known, String token) {
+    private CompletableFuture<Positions.Held> complete(List<StoredEvent> chain, List<StoredEvent> fetched,
+            List<StoredEvent> known, String token) {
+        for (StoredEvent save : fetched) {
+            int shared = placeOf(save, known);
+            chain.addAll(shared < 0 ? List.of(save) : known.subList(shared, known.size()));
+            if (shared >= 0 || PartialSave.depthOf(save.event().text()) == 0) {
+                last = chain;
+                return CompletableFuture.completedFuture(join(chain));
+            }
+        }
         StoredEvent oldest = chain.get(chain.size() - 1);
         int missing = PartialSave.depthOf(oldest.event().text());
-        // The very same save, and not only its version, since a restore can give a version to another.
-        int shared = known.indexOf(oldest);
-        if (missing == 0 || shared >= 0) {
-            chain.addAll(missing == 0 ? List.of() : known.subList(shared + 1, known.size()));
-            last = chain;
-            return CompletableFuture.completedFuture(join(chain));
-        }
         long unknown = known.isEmpty() ? 0 : oldest.version() - known.get(0).version();
-        return backward(oldest.stream(), oldest.version() - 1, unknown > 0 ? (int) Math.min(missing, unknown) : missing,
-                token)
+        int limit = unknown > 0 ? (int) Math.min(missing, unknown) : missing;
+        // A single save is read forward, so that it comes as it is stored.
+        return send(new Request.Read(key, tenant, oldest.stream(), oldest.version() - 1, limit, limit > 1, token))
                 .thenCompose(page -> {
                     List<StoredEvent> older = page.events();
-                    require(!older.isEmpty() && older.get(0).version() == oldest.version() - 1);
-                    chain.addAll(older);
-                    return complete(chain, known, token);
+                    if (older.isEmpty() || older.get(0).version() != oldest.version() - 1) {
+                        throw misfit();
+                    }
+                    return complete(chain, older, known, token);
                 });
     }
 
-    private Positions.Held join(List<StoredEvent> chain) {
-        Event whole = chain.get(chain.size() - 1).event();
-        Roster roster = Roster.decode(whole.metadata());
-        Cursor cursor = chain.size() == 1 ? null : Cursor.decodePosition(whole.text(), likely);
-        for (int depth = 1; depth < chain.size(); depth++) {
-            StoredEvent save = chain.get(chain.size() - 1 - depth);
-            PartialSave part = PartialSave.parse(save.event().text());
-            require(cursor != null && part != null && part.depth() == depth && part.applyTo(cursor));
-            roster = roster.savedBy(SaveId.parse(save.event().id()).worker(), save.version());
-        }
-        String text = cursor == null ? whole.text() : cursor.text();
-        StoredEvent newest = chain.get(0);
-        return new Positions.Held(new Positions.Saved(text.isEmpty() ? null : text, newest.version()), roster,
-                SaveId.parse(newest.event().id()), chain.size() - 1);
+    /** Of the very same save, joined or not, or -1. A version alone will not do, since a restore can give it to another. */
+    private static int placeOf(StoredEvent save, List<StoredEvent> known) {
+        return IntStream.range(0, known.size()).filter(i -> known.get(i).version() == save.version()
+                && known.get(i).timeMillis() == save.timeMillis()
+                && known.get(i).event().id().equals(save.event().id())).findFirst().orElse(-1);
     }
 
-    private CompletableFuture<Reply.Page> backward(String stream, long from, int limit, @Nullable String token) {
-        return sender.send(new Request.Read(key, tenant, stream, from, limit, true, token))
-                .thenApply(reply -> Feeds.expect(Reply.Page.class, reply));
+    private Positions.Held join(List<StoredEvent> chain) {
+        StoredEvent joined = JoinedSaves.join(chain, likely);
+        if (joined == null) {
+            throw misfit();
+        }
+        Event save = joined.event();
+        return new Positions.Held(new Positions.Saved(save.data().length == 0 ? null : save.text(), joined.version()),
+                Roster.decode(save.metadata()), SaveId.parse(save.id()), JoinedSaves.depthOf(save));
+    }
+
+    private CompletableFuture<Reply.Page> send(Request.Read read) {
+        return sender.send(read).thenApply(reply -> Feeds.expect(Reply.Page.class, reply));
     }
 
     /** The leader stores only saves that fit. */
-    private static void require(boolean fits) {
-        if (!fits) {
-            throw HawserException
-                    .of(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the position's saves do not fit together"));
-        }
+    private static HawserException misfit() {
+        return HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the position's saves do not fit together"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.protocol.group.Roster;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;

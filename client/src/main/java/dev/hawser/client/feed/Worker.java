@@ -7,6 +7,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.client.Scheduler;
 import dev.hawser.client.VersionConflictException;
+import dev.hawser.protocol.group.Roster;
 import dev.hawser.wire.MalformedException;
 import java.time.Duration;
 import java.util.Arrays;

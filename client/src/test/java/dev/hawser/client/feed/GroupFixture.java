@@ -1,20 +1,25 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.PartialSave;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.Events;
+import dev.hawser.protocol.group.JoinedSaves;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,6 +32,7 @@ abstract class GroupFixture {
 
     final FakeShards shards;
     final List<Event> saves = new ArrayList<>();
+    final AtomicLong saveBytesRead = new AtomicLong();
     /** Saves whose outcome was unknown, and which may yet be written. */
     final List<Request.Append> late = new ArrayList<>();
     final Feeds feeds = new Feeds(this::send, "key", "cluster", ForkJoinPool.commonPool());
@@ -89,11 +95,16 @@ abstract class GroupFixture {
         }
         if (request instanceof Request.Read read) {
             int version = read.from() == 0 ? saves.size() : (int) read.from();
-            return CompletableFuture.completedFuture(new Reply.Page(
-                    IntStream.iterate(version, at -> at > 0, at -> at - 1).limit(read.limit())
-                            .mapToObj(at -> new StoredEvent("acme", read.stream(), at, 0, 0, saves.get(at - 1)))
-                            .toList(),
-                    0, saves.size(), "", 1));
+            boolean joins = JoinedSaves.isAskedBy(read) && version > 0;
+            List<StoredEvent> stored = IntStream.iterate(version, at -> at > 0, at -> at - 1)
+                    .limit(joins ? PartialSave.depthOf(saves.get(version - 1).text()) + 1 : read.limit())
+                    .mapToObj(at -> new StoredEvent("acme", read.stream(), at, 0, 0, saves.get(at - 1))).toList();
+            List<StoredEvent> page = joins
+                    ? List.of(
+                            Objects.requireNonNull(JoinedSaves.join(stored, new Cursor.Feed("cluster", "acme", null))))
+                    : stored;
+            saveBytesRead.addAndGet(StoredEvent.dataBytes(page));
+            return CompletableFuture.completedFuture(new Reply.Page(page, 0, saves.size(), "", 1));
         }
         return delayMillis == 0
                 ? shards.send(request)

@@ -9,6 +9,8 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.protocol.group.Roster;
+import dev.hawser.protocol.group.SaveId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

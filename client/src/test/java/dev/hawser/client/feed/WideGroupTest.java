@@ -1,7 +1,6 @@
 package dev.hawser.client.feed;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -117,16 +116,18 @@ class WideGroupTest extends GroupFixture {
     }
 
     @Test
-    void savesAreWholeBesideAWorkerOfAnEarlierRelease() {
+    void aReaderWhoLooksAgainFetchesOnlyTheNewSaves() {
         Worker worker = join();
-        Positions positions = feeds.positions("acme");
-        Positions.Held held = positions.read("mailer").join();
-        positions.write("mailer", held.saved().cursor(), held.roster().with(new Roster.Member(77, 2, 3_600_000)),
-                SaveId.UNNAMED, 1).join();
-        appendEverywhere();
-        run(10, List.of(worker));
-        assertTrue(saves.size() > 3);
-        assertFalse(saves.stream().anyMatch(WideGroupTest::isPartial));
+        Positions reader = feeds.positions("acme");
+        saveOneByOne(worker, 20);
+        reader.load("mailer");
+        for (int more = 0; more < 5; more++) {
+            saveOneByOne(worker, more);
+            saveBytesRead.set(0);
+            Positions.Held held = reader.read("mailer").join();
+            assertTrue(saveBytesRead.get() < 50L * (more + 2));
+            assertEquals(feeds.positions("acme").read("mailer").join(), held);
+        }
     }
 
     private void saveOneByOne(Worker worker, int events) {

@@ -11,6 +11,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.protocol.group.Roster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,9 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
+import dev.hawser.api.PartialSave;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -15,6 +17,7 @@ import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Footprint;
+import dev.hawser.protocol.group.JoinedSaves;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
@@ -142,12 +145,8 @@ public final class Pages {
         long memory = 0;
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
             long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
-            // Indexes are derived data: what they point at must itself say that it is what was asked for.
             EntryView entry = view(shard, index);
-            int section = entry.sectionOf(read.stream(), version);
-            if (!entry.tenantId().equals(tenant.id()) || section < 0) {
-                throw new DamagedException(shard, 0);
-            }
+            int section = sectionOf(entry, shard, tenant, read.stream(), version);
             while (section >= 0 && events.size() < read.limit()) {
                 events.add(entry.stored(section, version));
                 bytes += 64 + events.getLast().event().size();
@@ -161,12 +160,49 @@ public final class Pages {
                 break;
             }
         }
+        if (JoinedSaves.isAskedBy(read) && !events.isEmpty()) {
+            StoredEvent whole = whole(events.getFirst(), shard, tenant, key, pending);
+            if (whole == null) {
+                return pending.outOfMemory();
+            }
+            events.set(0, whole);
+        }
         String next = token != null && head.index() <= seen.index()
                 ? Objects.requireNonNull(read.token())
                 : new Token(shard, head.index() == 0 ? seen : slot(shard, head.index()).position())
                         .encode(loop.cluster(), tenant.id());
         loop.counters.add(Counters.Kind.READS, 1);
         return new Reply.Page(events, version > head.version() ? 0 : version, head.version(), next, loop.self());
+    }
+
+    /** Indexes are derived data: what they point at must itself say that it is what was asked for. */
+    private static int sectionOf(EntryView entry, int shard, Tenant tenant, String stream, long version) {
+        int section = entry.sectionOf(stream, version);
+        if (!entry.tenantId().equals(tenant.id()) || section < 0) {
+            throw new DamagedException(shard, 0);
+        }
+        return section;
+    }
+
+    /** A position's save, joined with those that it builds on. Null if there is no memory for that. */
+    private @Nullable StoredEvent whole(StoredEvent save, int shard, Tenant tenant, Id128 key, PendingRead pending) {
+        long oldest = Math.max(1, save.version() - PartialSave.depthOf(save.event().text()));
+        if (oldest == save.version()) {
+            return save;
+        }
+        store.expectVersions(shard, key, save.version() - 1, oldest);
+        List<StoredEvent> chain = new ArrayList<>(List.of(save));
+        long memory = Footprint.of(save);
+        for (long version = save.version() - 1; version >= oldest; version--) {
+            EntryView entry = view(shard, store.findVersion(shard, key, version));
+            chain.add(entry.stored(sectionOf(entry, shard, tenant, save.stream(), version), version));
+            memory += Footprint.of(chain.getLast());
+            if (!pending.mayKeep(memory)) {
+                return null;
+            }
+        }
+        return Objects.requireNonNullElse(
+                JoinedSaves.join(chain, new Cursor.Feed(loop.cluster().toString(), tenant.name(), null)), save);
     }
 
     private boolean names(Token token, Tenant tenant) {

@@ -9,6 +9,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Resource;
+import dev.hawser.protocol.group.JoinedSaves;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -59,7 +60,8 @@ final class Reads {
             Token token, Runnable otherwise) {
         Pages recent = new Pages(loop, loop.store.inMemory());
         try {
-            if (read.id() == null && hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
+            if (read.id() == null && !JoinedSaves.isAskedBy(read) && hasFewReads(pending)
+                    && !recent.isLongerThan(1, shard.id, read, tenant)) {
                 return unlessDenied(shard, pending, recent.read(shard.id, read, tenant, token, pending));
             }
         } catch (NotInMemoryException older) {

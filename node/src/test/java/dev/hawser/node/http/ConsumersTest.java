@@ -10,6 +10,9 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.PartialSave;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
@@ -23,6 +26,7 @@ import dev.hawser.client.feed.Worker;
 import dev.hawser.directory.records.Access;
 import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.node.Await;
+import dev.hawser.protocol.group.Roster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,6 +125,51 @@ class ConsumersTest {
                         () -> client.append("broad", stream, version, List.of(save))).code());
             }
         }
+    }
+
+    @Test
+    void aClientThatKnowsNoPartialSavesLoadsAWholeOne() {
+        HawserClient client = tenant("mixed", SHARDS);
+        Feeds feeds = Feeds.of(client);
+        String stream = Limits.POSITION_PREFIX + "g";
+        try (Worker worker = feeds.join("mixed", "g")) {
+            for (int i = 0; i < 3; i++) {
+                client.append("mixed", "s" + i, List.of(Events.json("", "1")));
+                assertEquals(1, worker.next(Duration.ofSeconds(60)).events().size());
+                assertTrue(worker.save());
+
+                StoredEvent loaded = ((Reply.Page) client
+                        .send(new Request.Read(client.key(), "mixed", stream, 0, 1, true, null)).join()).events()
+                        .getFirst();
+                assertEquals(List.of(), feeds.page(FeedScope.ofTenant("mixed"), loaded.event().text(), 10).events());
+                assertEquals(List.of(loaded.version()),
+                        Roster.decode(loaded.event().metadata()).members().stream().map(Roster.Member::wroteAt)
+                                .toList());
+            }
+            assertTrue(PartialSave.depthOf(
+                    client.read("mixed", stream, ReadOptions.backward()).events().getFirst().event().text()) > 1);
+        }
+    }
+
+    @Test
+    void otherReadersSavesDoNotHideTheEventThatAPositionWaitsFor() {
+        HawserClient client = tenant("buried", 1);
+        Feeds feeds = Feeds.of(client);
+        Positions positions = feeds.positions("buried");
+        FeedScope whole = FeedScope.ofTenant("buried");
+        PositionLags watching = cluster.nodes.node(1).engine().positionLags();
+        String start = feeds.end(whole);
+        positions.save("dead", start);
+        for (int i = 0; i < 300; i++) {
+            positions.save("alive", start);
+        }
+        assertEquals(0, behind(watching, "buried"));
+
+        client.append("buried", "s", List.of(Events.json("", "1")));
+        positions.save("alive", feeds.end(whole));
+        assertEquals(1, behind(watching, "buried"));
+        assertEquals(1, behind(cluster.nodes.node(1).engine().positionLags(), "buried"));
+        positions.delete("dead");
     }
 
     private static HawserClient tenant(String name, int shards) {

@@ -1,6 +1,5 @@
-package dev.hawser.client.feed;
+package dev.hawser.protocol.group;
 
-import dev.hawser.client.Events;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.UUID;
@@ -14,9 +13,9 @@ import java.util.regex.Pattern;
  * @param worker who wrote the save
  * @param batch the last of that worker's batches that is saved, by this save or an earlier one
  */
-record SaveId(long worker, long batch) {
+public record SaveId(long worker, long batch) {
     /** That of a plain position's save, and of a worker's of an earlier release. */
-    static final SaveId UNNAMED = new SaveId(Roster.NOBODY, -1);
+    public static final SaveId UNNAMED = new SaveId(Roster.NOBODY, -1);
 
     /** Ids rise by length first, so this puts a save above the random UUIDs that earlier releases saved. */
     private static final String PREFIX = "s-";
@@ -25,9 +24,8 @@ record SaveId(long worker, long batch) {
     private static final int RANDOM_CHARS = 6;
     private static final int RANDOM_BITS = 4 * RANDOM_CHARS;
 
-    /** Both forms begin with the time and are equally long, so that ids go on rising whoever saves. */
-    String newEventId() {
-        String uuid = Events.newId();
+    /** Both forms begin with the new UUID's time and are equally long, so that ids go on rising whoever saves. */
+    public String eventId(String uuid) {
         if (!namesBatch()) {
             return PREFIX + uuid;
         }
@@ -38,11 +36,11 @@ record SaveId(long worker, long batch) {
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(name);
     }
 
-    static String eventIdOf(UUID plainSave) {
+    public static String eventIdOf(UUID plainSave) {
         return PREFIX + plainSave;
     }
 
-    static SaveId parse(String eventId) {
+    public static SaveId parse(String eventId) {
         Matcher named = NAMED.matcher(eventId);
         if (!named.matches()) {
             return UNNAMED;
@@ -51,7 +49,7 @@ record SaveId(long worker, long batch) {
         return new SaveId(name.getLong(), name.getLong() >>> RANDOM_BITS);
     }
 
-    boolean namesBatch() {
+    public boolean namesBatch() {
         return batch >= 0;
     }
 }

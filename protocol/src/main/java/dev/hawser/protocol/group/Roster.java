@@ -1,4 +1,4 @@
-package dev.hawser.client.feed;
+package dev.hawser.protocol.group;
 
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.wire.MalformedException;
@@ -21,12 +21,12 @@ import java.util.stream.Stream;
  * @param lastEviction a worker that has not written since may be dead too, and is given nothing
  * @param owners a worker's id for each slot, or {@link #NOBODY}
  */
-record Roster(long founded, long types, long lastEviction, List<Member> members, List<Long> owners) {
-    static final Roster NONE = new Roster(0, 0, 0, List.of(), List.of());
-    static final long NOBODY = 0;
+public record Roster(long founded, long types, long lastEviction, List<Member> members, List<Long> owners) {
+    public static final Roster NONE = new Roster(0, 0, 0, List.of(), List.of());
+    public static final long NOBODY = 0;
     /** So that an owner takes one byte. */
-    static final int MOST_MEMBERS = 255;
-    static final int MOST_SHARDS = 12_000;
+    public static final int MOST_MEMBERS = 255;
+    public static final int MOST_SHARDS = 12_000;
     /** What an event's metadata leaves for members and owners, in base64 and beside the other fields. */
     private static final int ROOM_BYTES = 12_200;
     private static final int MEMBER_BYTES = 21;
@@ -34,15 +34,15 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
     private static final String OPENING = "{\"group\":\"";
     private static final String CLOSING = "\"}";
 
-    /** @param wroteAt when it last saved */
-    record Member(long id, long wroteAt, int patienceMillis) {}
+    /** A worker, which last saved at {@code wroteAt}. */
+    public record Member(long id, long wroteAt, int patienceMillis) {}
 
-    static Roster found(long version, Set<String> types, int width) {
+    public static Roster found(long version, Set<String> types, int width) {
         return new Roster(version, hash(types), 0, List.of(), Collections.nCopies(width, NOBODY));
     }
 
     /** A worker of format 3's release keeps only the low half of the hash, in which the empty type looks like every type. */
-    boolean isFor(Set<String> read) {
+    public boolean isFor(Set<String> read) {
         long hash = hash(read);
         return types == 0 ? read.isEmpty() : types == hash || types == (int) hash;
     }
@@ -53,50 +53,50 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
                 | Integer.toUnsignedLong(String.join("\n", sorted).hashCode());
     }
 
-    boolean has(long id) {
+    public boolean has(long id) {
         return members.stream().anyMatch(member -> member.id == id);
     }
 
-    boolean owns(long id, int slot) {
+    public boolean owns(long id, int slot) {
         return slot < owners.size() && owners.get(slot) == id;
     }
 
-    int load(long id) {
+    public int load(long id) {
         return Collections.frequency(owners, id);
     }
 
-    List<Integer> loads() {
+    public List<Integer> loads() {
         return members.stream().map(member -> load(member.id)).toList();
     }
 
     /** A worker that would get no shard stays outside, so that spare ones leave nothing behind when they die. */
-    boolean hasRoom() {
+    public boolean hasRoom() {
         return members.size() < Math.min(owners.size(), MOST_MEMBERS)
                 && (members.size() + 1) * MEMBER_BYTES + owners.size() <= ROOM_BYTES;
     }
 
     /** 0 for one that is no member. */
-    long wroteAt(long id) {
+    public long wroteAt(long id) {
         return members.stream().filter(member -> member.id == id).mapToLong(Member::wroteAt).findAny().orElse(0);
     }
 
-    boolean hasPatience(long id, int millis) {
+    public boolean hasPatience(long id, int millis) {
         return members.stream().anyMatch(member -> member.id == id && member.patienceMillis == millis);
     }
 
-    boolean hasWrittenSinceEviction(long id) {
+    public boolean hasWrittenSinceEviction(long id) {
         return members.stream().anyMatch(member -> member.id == id && member.wroteAt >= lastEviction);
     }
 
     /** Adds the member, or brings it up to date, and gives it every shard that is free. */
-    Roster with(Member writer) {
+    public Roster with(Member writer) {
         return new Roster(founded, types, lastEviction,
                 Stream.concat(members.stream().filter(member -> member.id != writer.id), Stream.of(writer)).toList(),
                 owners.stream().map(owner -> owner == NOBODY ? writer.id : owner).toList());
     }
 
     /** After a partial save, which changes only when its writer last saved. */
-    Roster savedBy(long id, long version) {
+    public Roster savedBy(long id, long version) {
         return new Roster(founded, types, lastEviction,
                 Stream.concat(members.stream().filter(member -> member.id != id), members.stream()
                         .filter(member -> member.id == id)
@@ -105,7 +105,7 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
                 owners);
     }
 
-    Roster renamed(long id, long newId) {
+    public Roster renamed(long id, long newId) {
         return new Roster(founded, types, lastEviction,
                 members.stream().map(
                         member -> member.id == id ? new Member(newId, member.wroteAt, member.patienceMillis) : member)
@@ -113,14 +113,14 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
                 owners.stream().map(owner -> owner == id ? newId : owner).toList());
     }
 
-    Roster without(Set<Long> ids) {
+    public Roster without(Set<Long> ids) {
         return new Roster(founded, types, lastEviction,
                 members.stream().filter(member -> !ids.contains(member.id)).toList(),
                 owners.stream().map(owner -> ids.contains(owner) ? NOBODY : owner).toList());
     }
 
     /** Members without a shard go too, since nothing else would show that they are dead. Live ones come back. */
-    Roster evict(Set<Long> stalled, long evictor, long version) {
+    public Roster evict(Set<Long> stalled, long evictor, long version) {
         Roster rest = without(stalled);
         return new Roster(founded, types, version,
                 rest.members.stream().filter(member -> member.id == evictor || load(member.id) > 0).toList(),
@@ -128,7 +128,7 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
     }
 
     /** Only a shard's owner hands it on, and between batches, so that no event is in two live workers' hands. */
-    Roster shed(long giver) {
+    public Roster shed(long giver) {
         List<Long> takers = members.stream().filter(member -> member.wroteAt >= lastEviction).map(Member::id).toList();
         List<Integer> loads = new ArrayList<>(takers.stream().map(this::load).toList());
         List<Long> next = new ArrayList<>(owners);
@@ -145,7 +145,7 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
         return new Roster(founded, types, lastEviction, members, next);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         if (founded == 0) {
             return new byte[0];
         }
@@ -157,7 +157,7 @@ record Roster(long founded, long types, long lastEviction, List<Member> members,
     }
 
     /** Any other metadata is that of a plain position. */
-    static Roster decode(byte[] metadata) {
+    public static Roster decode(byte[] metadata) {
         String text = new String(metadata, StandardCharsets.US_ASCII);
         if (!text.startsWith(OPENING) || !text.substring(OPENING.length()).endsWith(CLOSING)) {
             return NONE;
