@@ -36,7 +36,7 @@ export class HawserError extends Error {
 
   /** Whether the same call may succeed later. */
   get retryable(): boolean {
-    return RETRYABLE.has(this.code);
+    return this.code === 'skipped' ? isRetryable(this.cause) : RETRYABLE.has(this.code);
   }
 }
 

@@ -243,6 +243,18 @@ test('a try that is still out can get past a version conflict, but not past an i
   }
 });
 
+test('a skipped append is retryable if the one before it is', async (t) => {
+  const [skipped, saved] = [problem(424, 'skipped'), { status: 201, ...SAVED }];
+  for (const [first, retryable] of [
+    [problem(504, 'outcome_unknown'), true],
+    [problem(409, 'id_conflict'), false],
+  ]) {
+    const { tenant } = await scripted(t, [gives(first, skipped, saved), refuses(403, 'frozen')]);
+    const [, { error }] = await tenant.appendBatch(THREE);
+    assert.deepEqual([error.code, error.retryable], ['skipped', retryable]);
+  }
+});
+
 test('an older node takes appends one by one, and its 404 does not say that an event is missing', async (t) => {
   const { tenant } = await scripted(t, [
     (call) => (call.url.endsWith('/events') ? saves(call) : call.refuse(404, 'not_found')),
