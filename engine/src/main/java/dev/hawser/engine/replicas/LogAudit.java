@@ -236,11 +236,17 @@ final class LogAudit {
             case Message.RepairResponse response -> response.batch().entries().stream()
                     .filter(entry -> isRival(entry.position()) || followsARival(entry)).findFirst()
                     .ifPresent(entry -> open.rivals.merge(from, entry.position(), LogAudit::earlier));
-            case Message.CosignRequest request when from == shard.replica.leader() ->
+            case Message.CosignRequest request when from == shard.replica.leader()
+                    && votesIn(request.body().generation()) ->
                 compareWithLeader(open, request.body().position());
             default -> {
             }
         }
+    }
+
+    private boolean votesIn(int generation) {
+        List<Integer> voters = loop.directory.voters(shard.id, generation);
+        return voters != null && voters.contains(loop.self());
     }
 
     /** A stalled leader gathers proofs of its commits. A majority can sign those while the ends of their logs wait for this one. */

@@ -81,6 +81,25 @@ class HostilePeerTest {
         });
     }
 
+    /** B commits nothing after it hears of C's new key, so the audit of its log stays open. */
+    @Test
+    void aRivalCommitOfAnUnknownGenerationDuringAnAudit() {
+        Stage.play(s -> {
+            s.commit(s.a);
+            s.settle();
+            long floor = Stage.peer(s.c.signer()).keyRank();
+            Stage.Dam dam = s.dam((_, to, message) -> to == s.b.node && (message instanceof Message.BlockAck
+                    || (message instanceof Message.ForShard ofShard && ofShard.shard() == 0)));
+            s.rotate(s.c);
+            s.until("B hears of it", () -> s.b.boot().engine().directory().isRetired(s.c.node, floor));
+            LogPosition own = s.replica(s.b).log().committed();
+            LogPosition rival = new LogPosition(own.term(), own.index(), Hash.ZERO);
+            s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
+                    new Message.CosignRequest(0, new CheckpointBody(0, rival, 7)));
+            dam.remove();
+        });
+    }
+
     @Test
     void aWrongSignature() {
         Stage.play(s -> {
