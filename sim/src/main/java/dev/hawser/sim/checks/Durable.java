@@ -78,7 +78,7 @@ final class Durable extends Check {
                     () -> boot + " had synced " + was.log.get(was.synced - 1) + ", and has lost it");
             require(now.syncedHardState.term() >= was.syncedHardState.term(),
                     () -> boot + " has forgotten term " + was.syncedHardState.term() + " of shard " + shard);
-            require(was.syncedHardState.lostData() || !now.syncedHardState.lostData(),
+            require(was.syncedHardState.lostData() || was.lossesUnsynced > 0 || !now.syncedHardState.lostData(),
                     () -> boot + " takes its undamaged copy of shard " + shard + " for lost");
             if (now.log.size() < was.log.size()) {
                 world.reach(Landmark.UNSYNCED_ENTRY_LOST, boot);

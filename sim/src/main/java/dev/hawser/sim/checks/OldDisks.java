@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** P8: a replica that has restarted counts and answers only once it holds all that it could have forgotten. */
 final class OldDisks extends Check {
-    /** For each process: how far each shard was committed when it started, and each replica's last standing. */
-    private record Past(int[] commits, @Nullable RecoveryStatus[] recoveryStatuses) {}
+    /** For each process: how far each shard was committed when it started, each replica's last standing, and when it was last seen caught up. */
+    private record Past(int[] commits, @Nullable RecoveryStatus[] recoveryStatuses, long[] recoveredAt) {}
 
     private final Map<Boot, Past> pasts = new HashMap<>();
 
@@ -32,7 +32,7 @@ final class OldDisks extends Check {
     @Override
     public void opened(Boot boot, WatchedStore store) {
         int[] commits = history.directory().topology().shards().map(shard -> history.log(shard).size()).toArray();
-        pasts.put(boot, new Past(commits, new RecoveryStatus[commits.length]));
+        pasts.put(boot, new Past(commits, new RecoveryStatus[commits.length], new long[commits.length]));
     }
 
     @Override
@@ -43,6 +43,9 @@ final class OldDisks extends Check {
             RecoveryStatus before = past.recoveryStatuses[at];
             RecoveryStatus now = replica == null ? null : replica.incarnation().recoveryStatus();
             past.recoveryStatuses[at] = now;
+            if (before == RecoveryStatus.RECOVERED) {
+                past.recoveredAt[at] = world.scheduler.now();
+            }
             if (replica != null && now == RecoveryStatus.RECOVERED && before != RecoveryStatus.RECOVERED) {
                 requireCaughtUp(boot, replica.shard(), "has recovered");
                 world.reach(before == RecoveryStatus.EMPTY ? Landmark.EMPTY_CAUGHT_UP : Landmark.BECAME_RECOVERED,
@@ -60,11 +63,17 @@ final class OldDisks extends Check {
     @Override
     public void answered(Call call, Reply reply) {
         Integer shard = history.shardOf(call.request);
-        // A batch's results may all be refusals, and each of them comes here by itself.
+        // A batch's results may all be refusals, and each of them comes here by itself. One may have waited for the rest while
+        // its replica left the shard, and another joined.
         if (shard != null && !(reply instanceof Reply.Failure || reply instanceof Reply.Batch)
-                && call.boot.engine().replica(shard) != null) {
+                && call.boot.engine().replica(shard) != null
+                && !(reply instanceof Reply.Appended && wasRecoveredDuring(call, shard))) {
             requireCaughtUp(call.boot, shard, "answers for");
         }
+    }
+
+    private boolean wasRecoveredDuring(Call call, int shard) {
+        return Objects.requireNonNull(pasts.get(call.boot)).recoveredAt[Shards.ordinal(shard)] > call.startedAt;
     }
 
     /** A term is won by a majority that is recovered or vouched for, or else by everyone who has not been declared lost. */

@@ -2,11 +2,14 @@ package dev.hawser.sim.faults;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.WatchedStore;
 import dev.hawser.sim.world.World;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -19,6 +22,8 @@ final class LossBudget {
     private final Set<Integer> removing = new TreeSet<>();
     /** Processes that were running when their nodes were declared lost. */
     private final Set<Boot> writtenOff = new HashSet<>();
+    /** Founders that a vouch may have left out of a first election, after which they count as empty until they catch up. */
+    private final Set<Machine> leftOut = new HashSet<>();
     /** No shard has had, or has been ordered to have, fewer members than this. */
     private int fewestMembers;
 
@@ -30,7 +35,21 @@ final class LossBudget {
     boolean mayLose(Machine machine) {
         Set<Integer> lost = lost();
         lost.add(machine.node);
-        return machine.isFounded() && 2 * lost.size() < fewestMembers;
+        return machine.isFounded() && leftOut.isEmpty() && 2 * lost.size() < fewestMembers;
+    }
+
+    /** Returns whether a vouch may let shards be founded without all their members, and if so counts on that. */
+    boolean allowVouch() {
+        List<Machine> founders = world.machines().stream().filter(LossBudget::isYetToFound).toList();
+        boolean allowed = founders.isEmpty() || lost().isEmpty();
+        leftOut.addAll(allowed ? founders : List.of());
+        return allowed;
+    }
+
+    private static boolean isYetToFound(Machine machine) {
+        WatchedStore store = machine.lastStore();
+        return store != null
+                && store.shadows().values().stream().anyMatch(each -> each.syncedHardState.equals(HardState.FOUNDING));
     }
 
     /** Returns whether shards may be given so few members, and if so counts on that. */
@@ -77,13 +96,15 @@ final class LossBudget {
         machine.reviewRot();
         Boot boot = machine.boot();
         Directory directory = world.history.directory();
-        if (!machine.isIntact() && boot != null && !writtenOff.contains(boot) && boot.store().isIdle()
+        if ((!machine.isIntact() || leftOut.contains(machine)) && boot != null && !writtenOff.contains(boot)
+                && boot.store().isIdle()
                 && world.machines().stream().filter(other -> other.node == machine.node).count() == 1
                 && boot.engine().directory().version() == directory.version()
                 && directory.hostedShards(machine.node).stream().map(boot.engine()::replica)
                         .allMatch(replica -> replica != null
                                 && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
             machine.markCaughtUp();
+            leftOut.remove(machine);
         }
     }
 }

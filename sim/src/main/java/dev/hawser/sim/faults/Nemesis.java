@@ -162,7 +162,11 @@ public final class Nemesis implements Watcher {
                 machine.disk.failNextSync();
                 cureLater(() -> restart(machine));
             }
-            case VOUCH -> vouchForIntactDisks();
+            case VOUCH -> {
+                if (budget.allowVouch()) {
+                    vouchForIntactDisks();
+                }
+            }
             case LOST_NODE -> loseNodes(with(machine, dice.among(1, 1, 2)));
             case REVOKE_KEY -> {
                 if (!budget.isRemoved(machine)) {

@@ -36,6 +36,8 @@ public final class WatchedStore implements Store {
         public int synced;
         public int committed;
         public HardState syncedHardState = HardState.LOST;
+        /** Saves in which the replica itself stops counting. A restart may find one that no sync has covered. */
+        public int lossesUnsynced;
         private int cuts;
     }
 
@@ -173,7 +175,11 @@ public final class WatchedStore implements Store {
     @Override
     public void save(int shard, HardState hardState) {
         Shadow shadow = shadow(shard);
-        unflushed.add(() -> shadow.syncedHardState = hardState);
+        shadow.lossesUnsynced += hardState.lostData() ? 1 : 0;
+        unflushed.add(() -> {
+            shadow.syncedHardState = hardState;
+            shadow.lossesUnsynced -= hardState.lostData() ? 1 : 0;
+        });
         store.save(shard, hardState);
     }
 
@@ -216,6 +222,7 @@ public final class WatchedStore implements Store {
         shadows.remove(shard);
         world.reach(Landmark.REPLICA_DROPPED, boot);
         store.drop(shard);
+        world.tell(watcher -> watcher.dropped(boot, shard));
     }
 
     @Override
