@@ -64,4 +64,4 @@ raises an alarm, but nothing holds up its replacement.
 ## Checks
 
 `LastCopiesTest` used to assert that a move or a refill waits for a damaged volume. It now asserts that they end, and that every new member has the volume. The planted bugs are `skip-past-the-read-back`,
-`full-skips-past-the-read-back`, the three `on-an-old-reading` ones and the three `read-back-news` ones.
+`full-skips-past-the-read-back`, the three `on-an-old-reading` ones, the three `read-back-news` ones, `former-member-goes-unread` and `skipper-counts-as-a-copy`.

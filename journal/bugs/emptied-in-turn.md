@@ -12,7 +12,7 @@
   The tester's script with full disks still lost its events, as each old member was needed in turn (`norDoesAMemberThatTheMajorityNeeds`); a second tester found the same.
   Nor was a member that is behind asked, if a majority kept up: what only it keeps was read back once before. The store may have damaged it since, so it now reads too (`norDoesTheLastKeeperWhenItFallsBehind`).
 - **Rejected.** Counting the newcomer at once and reading afterwards: that needs a new state in every report, and a stored record of the debt. Copying from the leader's oldest volume: the leader may itself have started from a base.
-- **Tests.** `LastCopiesTest`, from `membersThatAreEmptiedInTurnKeepADamagedVolume` on; planted as `emptied-member-waits-for-no-look`, `move-counts-emptied-members` and `minority-answers-for-the-keepers`.
+- **Tests.** `LastCopiesTest.norDoMembersThatAreEmptiedInTurn` and `EarlierSkipsTest`; planted as `emptied-member-waits-for-no-look`, `move-counts-emptied-members` and `minority-answers-for-the-keepers`.
 - **Replaced tests.** The known bug's test waited for all three emptied members to count, which is now the fault. `TrimmingTest.soDoesAnEmptiedReplicaAfterAMove` had the second of three members lose the log in an outage, and
   expected it back. That one now waits (`theSecondMemberToLackTheLogWaitsOutAnOutage`). The test's move now replaces two members, so the last keeper has read back before the outage; its assertions are as they were.
 - **Cost.** The second of three members to lose the log within the days that nodes keep it, or the third of five, counts only after that log has been read back. That can take hours, or as long as the store is down or the damage stays.

@@ -6,7 +6,7 @@
   next members has been there since its oldest volume (`Leavers`). That also covers a move that adds nobody, which had no look.
 - **Rejected.** Having the leader judge: one that started from a base cannot know how far back the others keep. Having old members keep their replicas until they have
   looked: the drain would end, and the machine be wiped, before that.
-- **Tests.** `LastCopiesTest.aMoveThatLeavesAMajorityOfTheCopiesReadsNoVolume`, and those before it; planted as `move-without-a-last-look`.
+- **Tests.** `TrimmedMovesTest.aMoveReadsNoVolume` and `EarlierSkipsTest`; planted as `move-without-a-last-look`.
 - **Replaced check.** `OnlyArchivedIsTrimmed` took a learner's start from a base for a trim. It now lets a learner lack what the archive lacks while a majority of the voters keep it, and checks that again at each configuration.
 - **Cost.** Two messages, at level 3. Below it the leader looks before every trimmed shard's move ends.
 

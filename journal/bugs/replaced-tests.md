@@ -192,3 +192,15 @@ Nobody else has checked its own changes: that level, and logs of other lengths i
 | `misled-keeps-its-seat` | The comparison with the leader's commits mends the same scripts. | It takes out both rules. No test tells whether giving up the seat is needed by itself. |
 
 The model that made these changes was the only one to read them.
+
+## A second reading of the read-back index's scripts
+
+A model that had not written the change compared `LastCopiesTest` with its form at `f45d607b`, and split it by job.
+
+| Had become | Now |
+|---|---|
+| Three scripts ended all checks, since `OnlyArchivedIsTrimmed` required a majority of the voters to keep what the archive lacks. | They run under every check. That one now forbids any keeper, member or not, to delete such an entry. |
+| Scripts of members that are away, full, needed or emptied beside a move were deleted. | Six are back. Those about the poll's own states, and the two outages that no longer stall, are not. |
+| `norDoesTheLastKeeperWhenItFallsBehind` repeated another, with a weaker assertion. | Deleted. |
+| `aLostBaseBetweenOthersIsWrittenAgain` waited for a deletion and not for the move, which is where the copies now go. | It also compares the bytes. |
+| No script caught `full-skips-past-the-read-back` or `away-member-releases-a-move`. | Each has one. |

@@ -21,13 +21,13 @@ import java.util.Map;
 
 /**
  * A replica gives up an entry only under a committed certificate, and only if the archive really has that entry. A learner may start
- * without one that the archive lacks, as long as a majority of the voters keep it.
+ * without one that the archive lacks, as long as a majority of the voters keep it. Nobody who has such an entry deletes it, even after a move.
  */
 final class OnlyArchivedIsTrimmed extends Check {
     /** By base, how far it has been read back. */
     private final Map<Hash, Long> found = new HashMap<>();
 
-    private record Lacking(int node, ArchivedLog archived, History.Fact fact) {}
+    private record Lacking(List<Integer> keepers, ArchivedLog archived, History.Fact fact) {}
 
     private final List<Lacking> lacking = new ArrayList<>();
 
@@ -51,13 +51,12 @@ final class OnlyArchivedIsTrimmed extends Check {
             History.Fact fact = log.get((int) index - 1);
             if (!holds(archived, fact)) {
                 Configuration members = history.configuration(base.shard());
-                // A newer base that trims nothing more gives up no copy of what this node, as a learner, was let start without.
-                boolean asBefore = stored.trimmed().index() == boot.store().trims().trimmed(base.shard())
-                        && lacking.stream().anyMatch(each -> each.node == boot.node() && each.fact.equals(fact));
+                // A newer base gives up no copy of what this node did without already.
+                boolean asBefore = index <= boot.store().trims().trimmed(base.shard()) && !keepers(fact).isEmpty();
                 require(asBefore
                         || (!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact)),
                         () -> boot + " trims " + fact + ", which the archive lacks");
-                lacking.add(new Lacking(boot.node(), archived, fact));
+                lacking.add(new Lacking(keepers(fact), archived, fact));
             } else if (found.getOrDefault(base.digest(), 0L) == index - 1) {
                 found.put(base.digest(), index);
             }
@@ -65,20 +64,21 @@ final class OnlyArchivedIsTrimmed extends Check {
     }
 
     @Override
-    public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.body() instanceof ControlEntry control) {
-            lacking.removeIf(each -> holds(each.archived, each.fact));
-            for (Lacking each : lacking) {
-                require(each.fact.entry.shard() != fact.entry.shard()
-                        || mostKeep(control.configuration().voters(), each.fact),
-                        () -> fact + " gives up copies of " + each.fact + ", which the archive lacks");
-            }
+    public void dropped(Boot boot, int shard) {
+        lacking.removeIf(each -> holds(each.archived, each.fact));
+        for (Lacking each : lacking) {
+            require(each.fact.entry.shard() != shard || !each.keepers.contains(boot.node()),
+                    () -> boot + " deletes " + each.fact + ", which the archive lacks");
         }
     }
 
     private boolean mostKeep(List<Integer> voters, History.Fact fact) {
-        return voters.stream().map(node -> world.machine(node).boot()).filter(boot -> boot != null && keeps(boot, fact))
-                .count() >= Shards.majority(voters.size());
+        return voters.stream().filter(keepers(fact)::contains).count() >= Shards.majority(voters.size());
+    }
+
+    /** Members and former members alike. */
+    private List<Integer> keepers(History.Fact fact) {
+        return world.network.running().stream().filter(boot -> keeps(boot, fact)).map(Boot::node).toList();
     }
 
     private static boolean keeps(Boot boot, History.Fact fact) {
