@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Histories {
     public static final Reply.Failure ARCHIVE_FAILED = Reply.Failure.ofTheArchive(
             "this needs the archive, which has failed or has given something that does not verify");
+    public static final Reply.Failure ARCHIVE_LATE = Reply.Failure.ofTheArchive(
+            "this needs the archive, and ran out of time while it waited for it; send it again");
     public static final Reply.Failure TOO_MANY = Reply.Failure.burst("too many requests wait for the archive");
 
     private static final int MOST_POSITIONS = 256;

@@ -173,7 +173,7 @@ public final class Appends implements HostedShard.Listener {
         };
         boolean isLocal = why instanceof NotInMemoryException;
         if (loop.now() - append.deadline > 0) {
-            append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_FAILED);
+            append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_LATE);
         } else if (isLocal) {
             loop.platform.offloadLookup(() -> Pages.serve(shard, set, append, lookUp));
         } else {

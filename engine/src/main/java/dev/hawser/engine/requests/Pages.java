@@ -56,7 +56,7 @@ public final class Pages {
     static void serveFromArchive(HostedShard shard, ShardsView set, Pending pending,
             Function<History, @Nullable Reply> build) {
         if (!set.histories().fetch(pending.payer(), history -> serve(shard, set, pending, build, history),
-                () -> pending.answer(Histories.ARCHIVE_FAILED))) {
+                () -> pending.answer(Histories.ARCHIVE_LATE))) {
             pending.answer(Histories.TOO_MANY);
         }
     }
