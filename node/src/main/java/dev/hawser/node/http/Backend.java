@@ -3,7 +3,6 @@ package dev.hawser.node.http;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.pools.Payer;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -21,10 +20,7 @@ interface Backend {
         /** Throws the refusal, if there is one. */
         <R extends Reply> Response respond(Class<R> type, Function<R, Response> form) {
             Response response = form.apply(Problem.expect(type, reply));
-            return leader == null
-                    ? response
-                    : new Response(response.status(), response.contentType(), response.body(),
-                            Map.of("hawser-leader", leader), null);
+            return leader == null ? response : response.withHeader("hawser-leader", leader);
         }
     }
 

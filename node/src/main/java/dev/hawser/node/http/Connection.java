@@ -281,9 +281,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         int length = content.readableBytes();
         reservation.resize(Resource.BULK_READS, 0);
         boolean fits = reservation.resize(Resource.BYTES, length > SHORT_REPLY_BYTES ? length : 0);
-        // A write of unknown outcome may yet commit, and would then follow those that were pipelined behind it.
         boolean keepAlive = HttpUtil.isKeepAlive(request) && !KeyWear.isWorn(context.channel())
-                && response.status() != ErrorCode.OUTCOME_UNKNOWN.httpStatus();
+                && !response.endsConnection();
         HttpResponse message;
         if (fits || HttpApi.writes(request)) {
             message = whole(response, content, keepAlive);

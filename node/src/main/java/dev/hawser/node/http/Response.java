@@ -1,7 +1,9 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.ErrorCode;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 record Response(int status, String contentType, List<ByteBuffer> body, Map<String, String> headers,
         @Nullable Chunks rest) {
     private static final String JSON = "application/json";
+    private static final String CONNECTION = "connection";
 
     /** Asked for the next chunk only when the last one has been sent, which is what holds back a slow reader. */
     interface Chunks {
@@ -39,6 +42,22 @@ record Response(int status, String contentType, List<ByteBuffer> body, Map<Strin
 
     static Response text(String text) {
         return new Response(200, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8), Map.of());
+    }
+
+    Response withHeader(String name, String value) {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(name, value);
+        return new Response(status, contentType, body, more, rest);
+    }
+
+    /** For a reply whose status does not show that one of its writes has an unknown outcome. */
+    Response withUnknownOutcome() {
+        return withHeader(CONNECTION, "close");
+    }
+
+    /** A write of unknown outcome may yet commit, and would then follow those that were pipelined behind it. */
+    boolean endsConnection() {
+        return status == ErrorCode.OUTCOME_UNKNOWN.httpStatus() || headers.containsKey(CONNECTION);
     }
 
     /** All but {@link #body}, for a reply that waits with its body elsewhere. */

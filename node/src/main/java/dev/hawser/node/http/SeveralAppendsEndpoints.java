@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -15,8 +16,16 @@ record SeveralAppendsEndpoints(Backend backend) {
         Request.Batch batch = new Request.Batch(key, call.tenant(), body.appends());
         call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * SeveralAppends.RESULT_BYTES * batch.appends().size());
         return send(body, batch, Limits.check(batch)).thenApplyAsync(
-                written -> written.respond(Reply.Batch.class, done -> Response.json(200, body.toJson(done))),
+                written -> written.respond(Reply.Batch.class, done -> results(body, done)),
                 call.loop());
+    }
+
+    private static Response results(SeveralAppends body, Reply.Batch done) {
+        Response response = Response.json(200, body.toJson(done));
+        boolean inDoubt = done.results().stream()
+                .anyMatch(result -> result instanceof Reply.Failure failure
+                        && failure.code() == ErrorCode.OUTCOME_UNKNOWN);
+        return inDoubt ? response.withUnknownOutcome() : response;
     }
 
     CompletableFuture<Response> atomic(HttpCall call) {

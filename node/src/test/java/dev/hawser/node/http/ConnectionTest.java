@@ -116,6 +116,19 @@ class ConnectionTest implements Backend {
         assertEquals(1, requests.size());
     }
 
+    @ParameterizedTest
+    @CsvSource({"OUTCOME_UNKNOWN, 1", "ID_CONFLICT, 2"})
+    void anUnknownOutcomeInsideABatchAlsoEndsItsConnection(ErrorCode result, int served) {
+        EmbeddedChannel channel = open();
+        String batch = "{\"appends\":[{\"stream\":\"s\",\"events\":[{\"data\":1}]}]}";
+        exchange(channel, post("good", batch.length()).replace(EVENTS, "/v1/tenants/t/batch") + batch
+                + post("good", BODY.length()) + BODY);
+        String out = answer(channel, new Reply.Batch(List.of(Reply.Failure.of(result, "scripted"))));
+        assertTrue(out.startsWith("HTTP/1.1 200"), out);
+        assertEquals(served, requests.size());
+        assertEquals(served == 1, out.contains("connection: close"));
+    }
+
     @Test
     void hundredsOfPipelinedAppendsAreAllAnswered() {
         EmbeddedChannel channel = open();
