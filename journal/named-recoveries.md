@@ -122,6 +122,7 @@ The model passed at once. These came from the simulator's random recoveries, fro
 | Emptied founders stopped copying a long log | They were the majority, so nobody could prove a commit, and they ran out of room for uncommitted entries. | A founder with no room commits what it has copied, up to the signed position. |
 | A reader skipped events | The chosen log had an uncommitted tail, so the histories parted before the chosen position. | The record also has that log's commit. |
 | No order could be given after a put-back | The admin profile knew a later directory. | The command rewrites it, and keeps its retired keys. |
+| Nor could one after a put-back to before a node's removal | Profiles keep that node's keys retired, and it had sealed the newest head that was left. | Each control entry of a recovered directory makes a new head, which the members that run then seal. |
 | A set of nodes that was away together never rewound | It waited for most of its peers, which were that set. | It also rewinds when its way to the leader is through another history. |
 | With that rule alone, the directory never elected after a restart of all | A voter with the longer, given-up copy asked the candidate for its version, and there was no leader to rewind it. | Both rules stay. |
 | An old disk held a shard up after a rotation of the authority | A retired authority's record counted for nothing. | It counts on two members' word. |
@@ -129,6 +130,17 @@ The model passed at once. These came from the simulator's random recoveries, fro
 | Two commands at once left a record in the archive that no history named | The later halt overtook the earlier, whose command still archived its record. | A halt keeps other commands out for 15 s. |
 
 The aim was less code, and that was missed. The leap, the accepted loss's states and the repeated vouches are gone. But halting, polling, setting aside and rewinding are new, and do what an operator did by hand, or nobody did.
+
+## A refusal that was not traced
+
+One run of `hawser torture --seconds 50 --seed 1303 --nodes 6 --shards 80 --rate 100 --put-back --faults kill,move,old-disk,pause` gave `lost_in_restore` to a feed reader that began after the recovery.
+Nine more passed. `FeedsAcrossHistoriesTest` scripts three guesses, and each passed with no change to the engine.
+
+| Guess | Why it does not happen |
+|---|---|
+| A replica of the old history does not know the cursor's, and calls it lost | It needs a quorum read first, and no majority of its history answers. One that passes that read must say "lost": after a second put-back, no replica will ever know that history. |
+| A quorum read passes at a former member, or across a change of history | The change drops the replica, and a dropped replica's answer is replaced by `misrouted`. |
+| A page has the new history's entries under the old one's name | A replica answers only once it has committed the entry that seats it, and that entry names the history. |
 
 ## Not chosen
 

@@ -34,6 +34,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.MembershipProof;
@@ -196,6 +197,9 @@ public final class Directory implements Membership {
                 stateMachine.apply(eventBatch.unsequenced().events().stream()
                         .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
                         entry.position(), eventBatch.timeMillis());
+            } else if (entry.body() instanceof ControlEntry control && !control.history().equals(RecoveryRecord.NONE)) {
+                // Clients may know that a signer of the last certificate was removed, by an order that the recovery gave up.
+                stateMachine.heads.awaitCertificate(entry.index());
             }
             baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());
             recordsAt = entry.body() instanceof EventBatch ? entry.index() : recordsAt;

@@ -75,10 +75,15 @@ final class Heads {
         if (remapped || tree.size() > newestTenants) {
             newestMap = remapped ? new EncodedMap(index, topology) : newestMap;
             newestTenants = tree.size();
-            pending.put(index, new State(newestMap, newestTenants));
-            if (pending.size() > MAX_PENDING) {
-                pending.pollFirstEntry();
-            }
+            awaitCertificate(index);
+        }
+    }
+
+    /** Makes a head of the newest state, even if that has a certificate already. */
+    synchronized void awaitCertificate(long index) {
+        pending.put(index, new State(newestMap, newestTenants));
+        if (pending.size() > MAX_PENDING) {
+            pending.pollFirstEntry();
         }
     }
 

@@ -348,6 +348,31 @@ class LostMajorityTest {
     }
 
     @Test
+    void aLostRemovalCanBeRepeatedThoughThatNodeSignedTheRoutes() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.awaitAtRest();
+            cluster.stop(2);
+            cluster.await("nodes 1 and 3 serve", () -> cluster.run("status").out().contains("1 of 1 shard"));
+            append(cluster);
+            cluster.start(2);
+            cluster.awaitAtRest();
+            backUp(cluster, 1, 2, 3);
+            cluster.ok("node remove 3");
+            awaitInTrust(cluster, "key-floor = 3", 1, 2);
+            awaitInTrust(cluster, "directory-generation", 1, 2);
+            cluster.stop(3);
+            putBack(cluster, "", 1, 2);
+            String command = "node vouch --accept-loss --put-back --gone 3";
+            cluster.await("its peers miss it", () -> cluster.run(command + " --dry-run").exit() == 0);
+            var recovery = CompletableFuture.supplyAsync(() -> cluster.ok(command));
+            restartWhenStopped(cluster, 1, 2);
+            assertTrue(recovery.get().err().contains("Recovered the directory"));
+            cluster.ok("node remove 3");
+            assertServes(cluster);
+        }
+    }
+
+    @Test
     void anIdThatWasRemovedInALostHistoryIsNotGivenAgain() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             int[] all = {1, 2, 3};
