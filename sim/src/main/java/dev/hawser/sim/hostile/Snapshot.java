@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +30,9 @@ final class Snapshot {
      */
     private static final Set<String> RESENDING = Set.of("resendAsked", "sent", "divergedTerm", "loading", "rewoundTo",
             "rewoundAt");
+
+    /** The node's own parts. Each replica leads to them, and they lead to the rows of the others. */
+    private static final Set<String> SHARED = Set.of("Blocks", "MemberSet");
 
     /** Left out, so that a part which is made when first needed is the same empty as absent. */
     private static final Set<Object> BLANKS = Set.of(0, 0L, false);
@@ -55,6 +57,8 @@ final class Snapshot {
     private final List<Object> values = new ArrayList<>(512);
     /** Where the values of each shard's replica end. */
     private final List<Integer> ends = new ArrayList<>();
+    /** Added after the replicas, so that a row counts as part of its own. */
+    private final List<Object> shared = new ArrayList<>();
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(64));
 
     Snapshot(Boot boot) {
@@ -64,13 +68,20 @@ final class Snapshot {
             add("replica", boot.engine().replica(shard));
             ends.add(values.size());
         }
+        while (!shared.isEmpty()) {
+            addFields(shared.removeFirst());
+        }
     }
 
     private void add(String name, @Nullable Object value) {
-        Field[] fields = value == null ? new Field[0] : FIELDS.get(value.getClass());
-        if (fields.length > 0) {
-            if (visited.add(Objects.requireNonNull(value))) {
-                addFields(value, fields);
+        if (value != null && FIELDS.get(value.getClass()).length > 0) {
+            if (!visited.add(value)) {
+                return;
+            }
+            if (SHARED.contains(value.getClass().getSimpleName())) {
+                shared.add(value);
+            } else {
+                addFields(value);
             }
         } else if (value instanceof Collection<?> items) {
             add(name, items.size());
@@ -90,9 +101,9 @@ final class Snapshot {
         }
     }
 
-    private void addFields(Object owner, Field[] fields) {
+    private void addFields(Object owner) {
         try {
-            for (Field field : fields) {
+            for (Field field : FIELDS.get(owner.getClass())) {
                 add(field.getName(), field.get(owner));
             }
         } catch (IllegalAccessException e) {
