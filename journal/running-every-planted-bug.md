@@ -25,3 +25,23 @@ Four scripts failed, each by its own fault. None of their assertions was removed
 | Disks that filled during an outage | It waited for the log's last entry to be trimmed. That was a certificate, which needs no volume. |
 | A minority of witnesses | Two false findings arrived before any true one, and were then most of the witnesses. That costs one hand-over, and is as designed. |
 | An older commit does not recover a member that stood aside | That member won the election itself. Such seeds are skipped. |
+
+## A later rule hides an earlier one
+
+The run on `079feca7` had survivors again. No rule had become needless, so no patch was deleted.
+
+| Bug | Why its check passed | What catches it now |
+|---|---|---|
+| `aside-vouch-past-the-fence` | At level 4 a member that stood aside also votes as an empty disk. | The same script at level 3, where the bug loses an event |
+| `revive-old-members` | `DirectoryBar` refuses the old members' pre-votes first. | A late request for a binding vote |
+| `copy-all-backlogs-at-once` | The patch left the turns and the later overdraft in place, and those get 24 backlogs through. | The same script: the patch now plants a plain ration. The old patch is `backlogs-take-turns-too-late`, with a script of its own. |
+| `recovery-waits-for-an-event` | A leader also cuts a volume if the store lists one past its own. | A quiet shard whose recovery lost nothing archived |
+| `stray-cursor-goes-to-the-cut` | 100 seeds did not show it. `LineageTest` states the rule, but `sim/plant` runs only the simulator's tests. | A reader of a recovery that is itself lost |
+| `full-skips-past-the-read-back` | The full member guards its own log, and the script damaged only what it held. | A script for what it skips |
+| `away-member-releases-a-move` | Members that leave now keep their logs until those are read back. | A new script |
+
+**The check that failed with no bug planted.** Hostile seed 32 sent a block with five entries of a past term, and a true one of another shard. The node refused five and heeded one, as it should.
+But `Snapshot` had reached that shard's row through the node's held blocks, and filed it under the directory's replica. So two replicas seemed to change. The same fault could hide a change, by filing two rows
+under one replica. The node's own parts now come last, and count as no replica. A bug that makes those refused entries count as heard still fails that seed.
+
+**A limit that was met.** Eight unprovable backlogs, each of three fifths of a ration, stall with no bug planted. Twenty of a quarter each, which is the documented limit, got through. Each was one seed.

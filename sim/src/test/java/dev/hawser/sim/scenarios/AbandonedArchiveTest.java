@@ -10,6 +10,7 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
@@ -70,6 +71,25 @@ class AbandonedArchiveTest {
             int objects = s.world.archive.listAll("shards/", "").size();
             s.run(10 * SECOND);
             assertEquals(objects, s.world.archive.listAll("shards/", "").size());
+        });
+    }
+
+    /** The store lists nothing past the log that went on, so only the new history calls for a volume. */
+    @Test
+    void soDoesOneThatLostNothingArchived() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            archivist.flushAll();
+            s.settle();
+            s.endChecks();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            List.of(s.a, s.b).forEach(Machine::start);
+            s.run(5 * SECOND);
+            RecoveryRecord record = s.acceptLoss(0);
+            s.leader(s.nodes);
+            s.run(10 * SECOND);
+            assertEquals(record, cut(s).certified().base().history());
         });
     }
 

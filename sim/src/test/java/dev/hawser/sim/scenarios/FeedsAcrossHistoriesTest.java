@@ -16,6 +16,7 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +99,38 @@ class FeedsAcrossHistoriesTest {
             assertTrue(after.history() != before.history());
             s.endsDown();
         });
+    }
+
+    /** The last recovery kept events that the reader has never seen, at places that its cursor has passed. */
+    @Test
+    void aReaderOfARecoveryThatWasItselfLostStartsAgain() {
+        Stage.play(SHAPE, s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            s.endChecks();
+            s.c.kill();
+            IntStream.range(0, 5).forEach(_ -> s.commit(s.a, s.b));
+            s.run(2 * SECOND);
+            SimulatedDisk found = s.a.disk.copy();
+            recoverWithout(s, s.a, s.b);
+            IntStream.range(0, 20).forEach(_ -> s.commit());
+            Anchor seen = end(s, s.leader(s.nodes));
+
+            s.a.restore(found);
+            long kept = recoverWithout(s, s.b, s.c).forks().getFirst().shared();
+            assertTrue(0 < kept && kept < seen.index());
+            IntStream.range(0, 30).forEach(_ -> s.commit());
+            Reply reply = s.ask(s.leader(s.nodes), feed(s, seen, 0));
+            assertEquals(0, Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version());
+            s.endsDown();
+        });
+    }
+
+    private static RecoveryRecord recoverWithout(Stage s, Machine... lost) {
+        List.of(lost).forEach(Machine::wipe);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        return s.acceptLoss(0);
     }
 
     /** Puts every disk back to before a step, and waits until the shard serves again. */

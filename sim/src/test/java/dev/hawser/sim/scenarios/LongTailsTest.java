@@ -2,11 +2,13 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.consensus.RaftLog;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
@@ -31,8 +33,8 @@ class LongTailsTest {
     @ValueSource(booleans = {false, true})
     void entriesThatNeverCommitStopAtTheSendersRationAndHoldUpNoOtherLeader(boolean inBlocks) {
         Stage.play(1, Shape.plain(5, 5, 1), s -> {
-            floodB(s, 1500, inBlocks);
-            long tail = s.last(s.b).index() - s.committed(s.b);
+            floodB(s, Stage.TENANT, List.of(0), 1500, inBlocks);
+            long tail = tailOfB(s, 0);
             assertTrue(tail > 400 && tail < 550, "B took " + tail);
             assertTrue(
                     s.b.boot().alarms().stream().anyMatch(alarm -> alarm.startsWith("node " + s.a.node + " has sent")));
@@ -46,23 +48,53 @@ class LongTailsTest {
         });
     }
 
-    /** A says nothing more about the shard, except to give B entries that nobody else has. */
-    private static void floodB(Stage s, int entries, boolean inBlocks) {
+    /** So the lowest can finish without an overdraft, for which a node has no room once several senders have used their rations. */
+    @Test
+    void pastHalfOfARationOnlyTheLowestShardGoesOn() {
+        int shards = 10;
+        Stage.play(1, Shape.plain(5, 5, shards), s -> {
+            s.operator.createTenant("wide", shards, _ -> {});
+            s.settle();
+            int higher = IntStream.range(1, shards).filter(s.a.boot()::leads).findFirst().orElseThrow();
+            floodB(s, "wide", List.of(0, higher), 300, false);
+            assertEquals(300, tailOfB(s, 0));
+            assertTrue(tailOfB(s, higher) > 100 && tailOfB(s, higher) <= 150, "B took " + tailOfB(s, higher));
+
+            s.isolate(s.b);
+            s.a.kill();
+            s.until("others lead both", () -> IntStream.of(0, higher).allMatch(shard -> Stream.of(s.c, s.d, s.e)
+                    .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
+        });
+    }
+
+    private static long tailOfB(Stage s, int shard) {
+        RaftLog log = s.b.boot().engine().replica(shard).log();
+        return log.last().index() - log.committed().index();
+    }
+
+    /** A says nothing more about these shards, except to offer B entries that nobody else has, until it has so many of each. */
+    private static void floodB(Stage s, String tenant, List<Integer> shards, int entries, boolean inBlocks) {
         s.dam((from, _, message) -> from.machine.equals(s.a) && message instanceof Message.ForShard bound
-                && bound.shard() == 0);
-        for (int sent = 0; sent < entries; sent += AT_ONCE) {
-            List<SealedBatch> batches = new ArrayList<>();
-            for (LogPosition end = s.last(s.b); batches.size() < AT_ONCE; end = batches.getLast().last().position()) {
-                batches.add(s.forger.batch(s.a.signer(), 0, end.term(), end,
-                        s.forger.eventBatch(Stage.TENANT, Stage.STREAM)));
-                s.world.history.tolerate(batches.getLast().first());
-            }
-            s.deliver(s.a, s.b,
-                    inBlocks
-                            ? s.forger.block(s.a.signer(), batches)
-                            : new Message.Append(0, s.last(s.b).term(), batches));
+                && shards.contains(bound.shard()));
+        for (int round = 0; round < 60; round++) {
+            shards.stream().filter(shard -> tailOfB(s, shard) < entries)
+                    .forEach(shard -> offerB(s, tenant, shard, inBlocks));
             s.run(15 * MILLI);
         }
+    }
+
+    private static void offerB(Stage s, String tenant, int shard, boolean inBlocks) {
+        String stream = IntStream.iterate(0, n -> n + 1).mapToObj(n -> "s" + n)
+                .filter(name -> s.world.history.directory().tenant(tenant).shards().shardOf(name) == shard).findFirst()
+                .orElseThrow();
+        LogPosition last = s.b.boot().engine().replica(shard).log().last();
+        List<SealedBatch> batches = new ArrayList<>();
+        for (LogPosition end = last; batches.size() < AT_ONCE; end = batches.getLast().last().position()) {
+            batches.add(s.forger.batch(s.a.signer(), shard, end.term(), end, s.forger.eventBatch(tenant, stream)));
+            s.world.history.tolerate(batches.getLast().first());
+        }
+        s.deliver(s.a, s.b,
+                inBlocks ? s.forger.block(s.a.signer(), batches) : new Message.Append(shard, last.term(), batches));
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.ControlEntry;
@@ -148,6 +149,23 @@ class MembershipFaultsTest {
             cut.remove();
             Call x = s.send(s.a, s.newAppend());
             s.never(20 * SECOND, "the old members commit", () -> x.reply() instanceof Reply.Appended);
+        });
+    }
+
+    /** They would refuse the pre-vote of a candidate with so old a directory. But this one was won before they left. */
+    @Test
+    void norDoTheyAnswerALateRequestForAVote() {
+        Stage.play(7, 1, s -> {
+            Machine f = s.nodes.get(5);
+            Machine g = s.nodes.get(6);
+            Message late = bindingVoteRequest(s, s.e);
+            s.moveAndWait(s.a, s.b, f, g, s.e);
+            s.until("C deletes the shard", () -> s.replica(s.c) == null);
+            s.dam((_, to, message) -> to == s.c.node && message instanceof Message.ForShard bound
+                    && bound.shard() == 0);
+            s.operator.move(0, ids(s.a, s.b, s.c, s.d, s.e));
+            s.until("C has it again", () -> s.replica(s.c) != null);
+            s.assertRejected(Rejection.NOT_MEMBER, s.e.signer(), s.c, late);
         });
     }
 

@@ -12,11 +12,13 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a majority has restarted, members that are behind promise not to count, and the others go on without them. */
@@ -200,12 +202,12 @@ class StandingAsideTest {
 
     /**
      * The first processes of D and E run on, cut off, under their old seats. If C counted without the new term's entries,
-     * the three would be a majority.
+     * the three would be a majority. At level 4, C also votes as an empty disk for a log that lacks them.
      */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMemberThatStoodAsideMakesNoMajorityWithOldSeatsEvenIfItIsVouchedFor(boolean restartsAgain) {
-        Stage.play(s -> {
+    @CsvSource({"3, false", "3, true", "4, false", "4, true"})
+    void aMemberThatStoodAsideMakesNoMajorityWithOldSeatsEvenIfItIsVouchedFor(int level, boolean restartsAgain) {
+        Stage.playAtLevel(level, Shape.plain(5, 5, 1), s -> {
             List<Machine> twins = Stream.of(s.d, s.e).map(s.world::addTwin).toList();
             twins.getFirst().restore(s.d.disk.copy());
             twins.getLast().restore(s.e.disk.copy());
