@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,8 @@ class FailingStoreTest {
             s.run(3 * SECOND);
             s.moveAndWait(s.d, s.e, s.nodes.get(5));
             archivist.flushAll();
+            s.within(30 * SECOND, "the first members delete their copies",
+                    () -> Stream.of(s.a, s.b, s.c).allMatch(old -> old.boot().store().slot(0, 1) == null));
             objects(s).keySet().removeAll(lost.keySet());
             keepNothing(s);
             s.within(30 * SECOND, "it is written again", () -> objects(s).keySet().containsAll(lost.keySet()));
