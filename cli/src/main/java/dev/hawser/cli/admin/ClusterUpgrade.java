@@ -5,6 +5,7 @@ import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.protocol.crypto.Seal;
@@ -25,7 +26,8 @@ public final class ClusterUpgrade extends AdminCommand {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus status = admin.status();
-        admin.secrets().addToRoster(admin.cluster(), Roster.of(status.topology(), list(admin, AdminClient::audit)));
+        admin.secrets().addToRoster(admin.cluster(),
+                Roster.of(status.topology(), RosterEntries.appliedIn(list(admin, AdminClient::audit))));
         int level = status.level();
         IntSummaryStatistics known = status.reports().values().stream()
                 .mapToInt(report -> report.version().newestLevel()).summaryStatistics();

@@ -1,11 +1,13 @@
 package dev.hawser.directory.placement;
 
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
+import java.util.List;
 import java.util.Set;
 
 /** What an order adds to the {@link Roster}. Most add nothing. */
@@ -21,6 +23,13 @@ public final class RosterEntries {
             case Change.Recall recall -> seating(recall.shard(), recall.holders().size(), before);
             default -> Roster.EMPTY;
         }).reduce(named, Roster::plus);
+    }
+
+    /** An order that this history refused may have been applied in another, so it does not count. */
+    public static NodeOrders appliedIn(List<Outcome> audit) {
+        return audit.stream().filter(each -> each.refusal() == null)
+                .map(each -> NodeOrders.of(each.order(), each.summary()))
+                .filter(each -> !each.equals(NodeOrders.NONE)).reduce(NodeOrders.NONE, NodeOrders::plus);
     }
 
     private static Roster seating(int shard, int members, Topology before) {

@@ -1,6 +1,5 @@
 package dev.hawser.directory.topology;
 
-import dev.hawser.directory.records.Outcome;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -28,12 +27,6 @@ public record NodeOrders(Set<Id128> admissions, Set<Id128> departures, Set<Id128
                 DEPARTURE.matcher(summary).find() ? Set.of(order) : Set.of(), Set.of());
     }
 
-    /** An order that this history refused may have been applied in another, so it does not count. */
-    public static NodeOrders appliedIn(List<Outcome> audit) {
-        return audit.stream().filter(each -> each.refusal() == null).map(each -> of(each.order(), each.summary()))
-                .filter(each -> !each.equals(NONE)).reduce(NONE, NodeOrders::plus);
-    }
-
     public void write(WireWriter out) {
         Stream.of(admissions, departures, givenUp).forEach(ids -> out.list(List.copyOf(ids), Id128::write));
     }
@@ -46,7 +39,7 @@ public record NodeOrders(Set<Id128> admissions, Set<Id128> departures, Set<Id128
         return Set.copyOf(in.list(Integer.MAX_VALUE, Id128::read));
     }
 
-    NodeOrders plus(NodeOrders other) {
+    public NodeOrders plus(NodeOrders other) {
         return new NodeOrders(union(admissions, other.admissions), union(departures, other.departures),
                 union(givenUp, other.givenUp));
     }

@@ -1,6 +1,5 @@
 package dev.hawser.directory.topology;
 
-import dev.hawser.directory.records.Outcome;
 import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +20,9 @@ public record Roster(Set<Integer> nodes, NodeOrders orders, int fewestMembers) {
     }
 
     /** Covers every order that a copy of the directory has applied. */
-    public static Roster of(Topology topology, List<Outcome> audit) {
+    public static Roster of(Topology topology, NodeOrders applied) {
         return new Roster(topology.nodes().stream().map(NodeEntry::id).collect(Collectors.toSet()),
-                NodeOrders.appliedIn(audit),
+                applied,
                 topology.placements().stream().map(Placement::generations).flatMapToInt(Roster::shrunkenSizes).min()
                         .orElse(Shards.MAX_MEMBERS));
     }

@@ -12,6 +12,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.files.OwnerOnly;
@@ -100,7 +101,7 @@ public final class ClusterFounder {
                 List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
                 List.of());
         AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
-        RosterFile.beside(adminProfile(out), genesis.cluster()).add(Roster.of(genesis.topology(), List.of()));
+        RosterFile.beside(adminProfile(out), genesis.cluster()).add(Roster.of(genesis.topology(), NodeOrders.NONE));
         admin.save(adminProfile(out));
         return new Founded(genesis, admin, authority, bundles);
     }

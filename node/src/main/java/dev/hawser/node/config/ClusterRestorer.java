@@ -9,6 +9,7 @@ import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
@@ -113,7 +114,8 @@ public final class ClusterRestorer {
         TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);
         Path profile = ClusterFounder.adminProfile(out);
         AuthorityFile.save(AuthorityFile.beside(profile), admin.cluster(), inForce);
-        RosterFile.beside(profile, cluster).add(Roster.of(directory.topology(), directory.audit()));
+        RosterFile.beside(profile, cluster)
+                .add(Roster.of(directory.topology(), RosterEntries.appliedIn(directory.audit())));
         // What the old profile knew of the directory may be from after the cut.
         new Profile(admin.cluster(), ClusterFounder.seeds(nodes), inForce.stream().map(Authority::ca).toList(),
                 authority.issueClient(cluster), fresh == null ? admin.key() : fresh.text(directory.version()),

@@ -2,7 +2,7 @@ package dev.hawser.node.operations;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.directory.topology.NodeOrders;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoverySteps;
@@ -61,7 +61,7 @@ public final class RecoveryOperations {
 
     private Reply nodeOrders() {
         WireWriter out = new WireWriter();
-        NodeOrders.appliedIn(engine.directory().audit()).write(out);
+        RosterEntries.appliedIn(engine.directory().audit()).write(out);
         return new Reply.Result(out.toBytes());
     }
 

@@ -50,7 +50,8 @@ public final class Operator {
         this.world = world;
         dice = world.dice;
         lastNode = world.shape.nodes();
-        roster = Roster.of(world.history.directory().topology(), world.history.directory().audit());
+        roster = Roster.of(world.history.directory().topology(),
+                RosterEntries.appliedIn(world.history.directory().audit()));
     }
 
     Roster roster() {
@@ -163,7 +164,7 @@ public final class Operator {
     }
 
     void restored() {
-        roster = Roster.of(topology(), world.history.directory().audit());
+        roster = Roster.of(topology(), RosterEntries.appliedIn(world.history.directory().audit()));
         lastNode = topology().nodes().size();
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.sim.faults;
 
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.SilentNodes;
@@ -66,7 +67,7 @@ public final class Salvager {
         boolean mayLackOrders = shard == Shards.DIRECTORY
                 || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
         Directory best = directory(nodes);
-        NodeOrders applied = NodeOrders.appliedIn(best.audit());
+        NodeOrders applied = RosterEntries.appliedIn(best.audit());
         if (mayLackOrders
                 && (operator.roster().hasGivenUp(applied) || SilentNodes.of(best.topology(), applied,
                         operator.roster(), nodes.stream().map(Boot::node).toList(), List.of()).couldServeAShard())) {
