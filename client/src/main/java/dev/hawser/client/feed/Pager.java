@@ -34,6 +34,8 @@ final class Pager {
     private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** A turn lasts one more page for every so many shards. */
     private static final int SHARDS_A_PAGE = 64;
+    /** Up to here a worker's turn lasts a page for each window of shards, or going round would take most of a busy shard's time. */
+    private static final int AMPLE_PAGES = 16;
     private static final int FEWEST_PROBES = 64;
     private static final int MOST_PROBES = 1024;
     /** What all of a wave's probes may bring, and each. */
@@ -64,11 +66,17 @@ final class Pager {
     private long bytes;
 
     Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
-        this(shards, start, limit, executor, slot -> true, new Yield());
+        this(shards, start, limit, executor, slot -> true, new Yield(), 0);
     }
 
-    /** Reads only some of the feed's slots, at least one. */
+    /** For a worker, which reads only some of the feed's slots, at least one. */
     Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent) {
+        this(shards, start, limit, executor, reads, recent,
+                Math.min((shards.width() - 1) / FeedShards.WINDOW, AMPLE_PAGES));
+    }
+
+    private Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent,
+            int morePages) {
         this.recent = recent;
         probesMayBring = IntStream.range(0, shards.width())
                 .anyMatch(slot -> start.place(slot).history() != Anchor.UNKNOWN);
@@ -77,7 +85,7 @@ final class Pager {
         this.reached = start.copy();
         this.limit = limit;
         this.executor = executor;
-        turnIsOver = start.pagesInTurn() >= shards.width() / SHARDS_A_PAGE;
+        turnIsOver = start.pagesInTurn() >= Math.max(shards.width() / SHARDS_A_PAGE, morePages);
         IntStream.range(0, shards.width()).map(i -> (start.turn() + i) % shards.width()).filter(reads)
                 .forEach(waiting::add);
     }
@@ -185,7 +193,7 @@ final class Pager {
             return null;
         }
         // A busy shard that a probe has only begun on would otherwise wait a whole round for the rest.
-        int next = fetched || current.isEmpty()
+        int next = (fetched && turnIsOver) || current.isEmpty()
                 ? (current.isEmpty() ? waiting : current).element()
                 : Collections.min(current,
                         Comparator.comparingInt(slot -> Math.floorMod(slot - start.turn(), shards.width())));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A group over many shards, whose saves hold only what has moved. */
@@ -56,6 +57,22 @@ class WideGroupTest extends GroupFixture {
         assertEquals(appended.size(), handled.size());
         assertEquals(List.of(), unsaved(GROUP));
         assertTrue(saves.stream().filter(WideGroupTest::isPartial).count() > 100);
+    }
+
+    /** Large appends overshoot a shard's share, so that a page fills in the middle of a wave. */
+    @Test
+    void busyShardsGetManyPagesForEachRoundOfTheOthers() {
+        Worker worker = join();
+        appendEverywhere();
+        run(3, List.of(worker));
+        shards.range.shards().stream().limit(8).map(shards::streamOn)
+                .forEach(stream -> IntStream.range(0, 200).forEach(entry -> shards.append("acme", stream, 100)));
+        int before = shards.asked.get();
+        for (int events = 0; events < 50_000;) {
+            events += worker.next(Duration.ZERO).events().size();
+        }
+        int asked = shards.asked.get() - before;
+        assertTrue(asked < 1000, asked + " requests");
     }
 
     @Test
