@@ -175,6 +175,11 @@ public sealed interface Request {
             this(key, tenant, stream, shard, after, limit, waitMillis, seen, filter, token, 0);
         }
 
+        /** Whether it passes over no event of its shard. */
+        public boolean wantsEveryEntry() {
+            return tenant == null && filter.isEmpty();
+        }
+
         public Feed withLimit(int events) {
             return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen, filter, token, mostBytes);
         }

@@ -5,6 +5,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -13,6 +14,7 @@ import dev.hawser.protocol.quorum.HardState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,4 +212,10 @@ public interface Store extends StoreReads, AutoCloseable {
 
     @Override
     void close();
+
+    /**
+     * For one caller that will want every committed entry in turn, up to {@code last}. It gives those that it can fetch from the
+     * disk together, and null where {@link #view} must be asked.
+     */
+    LongFunction<@Nullable EntryView> readAhead(int shard, long last);
 }

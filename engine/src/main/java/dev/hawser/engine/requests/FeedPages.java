@@ -17,6 +17,7 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,9 @@ final class FeedPages {
     /** Returns the last index that it has passed, or -1 if memory ran out. */
     private long scan(long after, long committed, LongPredicate mayKeep) {
         FeedSearch search = new FeedSearch(store, history, feed, tenant, after + 1, committed);
+        LongFunction<@Nullable EntryView> ahead = feed.wantsEveryEntry()
+                ? store.readAhead(shard.id, Math.min(committed, after + feed.limit()))
+                : _ -> null;
         long through = after;
         int patience = search.isExact() ? 0 : MOST_IN_VAIN;
         int untilSearch = 0;
@@ -101,7 +105,10 @@ final class FeedPages {
                 if (events.size() >= feed.limit() || bytesRead >= Limits.PAGE_BYTES) {
                     break;
                 }
-                EntryView entry = Pages.indexed(shard.id, history.view(shard.id, through + 1));
+                EntryView fetched = ahead.apply(through + 1);
+                EntryView entry = fetched != null
+                        ? fetched
+                        : Pages.indexed(shard.id, history.view(shard.id, through + 1));
                 bytesRead += entry.weight();
                 if (feed.mostBytes() != 0 && bytesRead > feed.mostBytes()) {
                     break;

@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -397,6 +398,11 @@ public final class WatchedStore implements Store {
     public @Nullable EntryView view(int shard, long index) {
         entriesViewed++;
         return store.view(shard, index);
+    }
+
+    @Override
+    public LongFunction<@Nullable EntryView> readAhead(int shard, long last) {
+        return store.readAhead(shard, last);
     }
 
     /** How many entries have been read for clients. */

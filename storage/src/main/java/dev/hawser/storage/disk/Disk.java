@@ -90,7 +90,7 @@ public interface Disk extends Closeable {
 
     /** Some bytes of a file, and where in an array they go. */
     record Part(long offset, int length, int at) {
-        long end() {
+        public long end() {
             return offset + length;
         }
     }

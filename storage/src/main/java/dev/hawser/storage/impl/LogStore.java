@@ -39,6 +39,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} of a node: one shared log, and an index derived from it. See {@code docs/internals/storage.md}. */
@@ -351,6 +352,11 @@ public final class LogStore implements Store {
     @Override
     public @Nullable EntryView view(int shard, long index) {
         return reader.view(shard, index);
+    }
+
+    @Override
+    public LongFunction<@Nullable EntryView> readAhead(int shard, long last) {
+        return reader.ahead(shard, last);
     }
 
     @Override

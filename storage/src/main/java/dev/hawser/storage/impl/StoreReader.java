@@ -179,6 +179,10 @@ final class StoreReader {
                 (location, bytes) -> checkedView(catalog.cluster, location, bytes));
     }
 
+    EntriesAhead ahead(int shard, long last) {
+        return new EntriesAhead(this, log, catalog.cluster, shard, last);
+    }
+
     private <T> @Nullable T readPart(int shard, long number, BiFunction<Location, byte[], @Nullable T> check) {
         return this.<T>read(shard, number, location -> {
             byte[] bytes = bufferFor(location.length());

@@ -81,6 +81,17 @@ public final class LogReader {
                 : SharedEnd.parse(part.offset(), ByteBuffer.wrap(fetched).slice(part.at(), part.length()), earlier);
     }
 
+    /** Whether {@link #parts} is the way to read this record: it is not in memory, and no compaction has moved it. */
+    public boolean isOnlyInPlace(long address) {
+        Segment segment = isHeld(address) ? null : files.segmentAt(address);
+        return segment != null && !segment.isCompacted();
+    }
+
+    /** Reads parts of records together, past the operating system's cache. The caller must check them. */
+    public void parts(List<Disk.Part> inOrder, byte[] into) {
+        files.readParts(inOrder, into);
+    }
+
     private boolean isHeld(long address) {
         return (buffer != null && buffer.holds(address)) || files.patches().find(address) != null;
     }
