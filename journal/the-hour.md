@@ -1,0 +1,48 @@
+# The hour
+
+## The question
+
+A million events a second on 40 eight-core machines is 3,125 for each core. [`bench/hour`](../bench/README.md#the-hour) asks whether five cores keep that up for an hour,
+with an archive, a group that follows all tenants, faults, and a page cache of a quarter of the index. **They do not, and no run has lasted an hour.**
+
+All runs had eight cores of a virtual machine of 32, and one disk for all five nodes. Test suites kept the other cores busy and used that disk, so the latencies are not those of a quiet machine.
+The data folders had 30 GB in all. Each run was made once.
+
+| Run | Build | Minutes | The group's lag | Largest data folder | Ended by |
+|---|---|---|---|---|---|
+| Rehearsal, with tests on the nodes' cores too | 22e239fd | 4 | 220 s | 3.5 GB | its length; the archive verified |
+| 1, the same for half of it | 22e239fd | 12 | 275 s at minute 9 | 9.3 GB | hand |
+| 2 | e6116258 | 9 | 143 s at minute 7 | 5.5 GB | hand |
+| 3 | and options A and B below | 8 | 83 s at minute 5 | 5.6 GB | hand |
+| 4 | and C | 11 | 186 s at minute 8 | 6.6 GB | the 30 GB |
+| 5 | f78cf13a, and A, C and D | 7 | 28 s at most, and 14 at the end | 6.5 GB | its length |
+
+The rehearsal and run 5 had no failed call and no wrong answer, through an emptied node and a kill. The longest stall was 449 ms, and an event cost 154 to 190 µs in minutes without a fault.
+A run that is stopped leaves no report. The progress lines of those four show no failed append, through a kill and a freeze each.
+
+## The group falls behind
+
+One node serves a reader's whole feed. Its buffer holds about 8 s of the log. Behind that each entry was a read of its own, and the cap evicted each 128 KiB window before other shards used it:
+the disk read 250 MB a second beside a load of 15. Once the group was behind the trim, each page fetched its whole volume again, since 64 shards' volumes do not fit the cache.
+In run 1 that node then made a full collection every second.
+
+| Option | Result | Kept |
+|---|---|---|
+| A. Fetch a page's entries with one request, past the cache | With the group behind, the disk read 115 to 235 MB a second instead of 245 to 255. Not tried alone, nor on a disk with few operations a second, where windows may be better. | yes |
+| B. Spread the feed over the replicas | A lag of 12 s was gone after 24 s with it and 28 without, and an event cost 179 µs instead of 164. Every node's folder then grew. | no |
+| C. Give a worker's busy shards up to 17 pages a turn | In `WideGroupTest`, 1,050 requests for 50,000 events instead of 2,848. Run 4 still lost its five busiest shards. | yes |
+| D. A page that fills in the middle of a wave does not end the turn | 899 requests with C | yes |
+| E. Read a volume ahead once for a feed | 22 KB fetched for an entry instead of 29, on a volume of 1.6 MB, since the fallback fetches all that a page of the chain names. Not tried on full volumes. | no |
+
+**Wrong guesses.** We first blamed the tests that shared the cores, because a group on a young cluster caught up from 12 s. Run 2 disproved that. We then blamed the disk alone.
+Only when we compared the group's cursor with each shard's end did we see that 59 shards were current and five were minutes behind: a shard got about 250 events a round, whatever its rate.
+Look at the lag by shard first.
+
+## What is still missed
+
+- **Trimmed log is freed more slowly than it comes.** In run 5 the node that served the group gained about 0.8 GB a minute, which is nearly all that it took, and the others held 3.1 to 4.4 GB. `local-retention` was 2 GiB.
+  The cause is not traced. Freeing a segment reads it, is charged for its whole duration, and shares a tenth of a core with the index's files.
+- **The group is not within 2 s.** It was up to 10 s behind before any fault.
+- **The p99 of appends is about 45 ms, against 25.** The median was 9 or 10 ms in three one-minute trials, and 16 to 24 in longer runs. Nodes then synced about 80 times a second, against 190 after a restart.
+  That fits the longer pause which `Linger` keeps for ten minutes after the host has taken time from it, but is not proven.
+- **Each node stops for 145 to 225 ms about once a minute,** for a full collection. On one core, arrays of 256 KiB or more go straight to the old generation, and the archive's buffers probably fill it.
