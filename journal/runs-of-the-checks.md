@@ -343,3 +343,21 @@ Six scripts needed a step, since a command now rightly refuses or asks for more.
 | 21be53aa | With a folder, with S3 at 100 ms, and with small disks | 646,688 | 108 | 0. One run, on overloaded cores, had a stall of 48 s that was not traced. |
 
 The testers' other finds came from reading the code, and then trying that case.
+
+## After atomic appends and batches
+
+A model that wrote none of the server or client made these runs, on four shared cores that were full throughout.
+
+A checker apart from torture's judged six records, with 365,176 calls through Java and HTTPS and 100 faults, and found no violation. The calls included all that level 4 adds.
+The seeds were 470004 to 470009, on builds from 22e239fd to 1260442e: with a folder archive, S3, no archive, 16 MiB of memory, and tenants of 24 shards.
+
+**Torture's hour failed on progress.** Seed 470064002 ran the nodes of 22e239fd with an archive, at 50 appends a second. It made 309 faults in 66 minutes, and 213,006 appends
+were acknowledged. No rule of safety was broken.
+
+| What failed | Cause |
+|---|---|
+| Two shards took no writes for over two minutes after `node lost` had exited with 0 | The command tells only the nodes that answer its first survey. One that had just started was not told. It had led both shards, and a candidate must have the statement itself. |
+| 126 HTTPS calls during `rotate-authority` | Torture's. After a liar, its caller uses `crl.pem`, and so refuses the nodes until it has the new files, as the manual says. |
+| `repair` rebuilt nothing, which ended the run | Torture's. After 15 replacements, three of the five remaining nodes shared a zone, and no repair may give a zone a majority. |
+
+An earlier start, seed 470062401, was stopped after five minutes, because torture's copies of disks filled the holes of sparse files.
