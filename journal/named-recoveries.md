@@ -134,7 +134,7 @@ The aim was less code, and that was missed. The leap, the accepted loss's states
 ## A refusal that was not traced
 
 One run of `hawser torture --seconds 50 --seed 1303 --nodes 6 --shards 80 --rate 100 --put-back --faults kill,move,old-disk,pause` gave `lost_in_restore` to a feed reader that began after the recovery.
-Nine more passed. `FeedsAcrossHistoriesTest` scripts three guesses, and each passed with no change to the engine.
+Nine more passed. So did four whose reader was changed to take 24,407 small pages in all after the recovery, and to try many of their cursors at every node. `FeedsAcrossHistoriesTest` scripts three guesses, and each passed with no change to the engine.
 
 | Guess | Why it does not happen |
 |---|---|
