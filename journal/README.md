@@ -76,7 +76,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Runs of the simulator and of torture](runs-of-the-checks.md)
 - [Every planted bug, and more seeds for every script](running-every-planted-bug.md)
 - [Runs of the store alone](runs-of-the-store.md)
-- [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): the runs behind the manual's figures, and every figure of release 0.1.0
+- [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): every figure of release 0.1.0
 - [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)
 - [Versions, levels and one last full stop](versions.md)
@@ -100,7 +100,8 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A way round to a leader that the client cannot reach](way-round.md)
 - [Procedures that failed when they were followed](procedures.md)
 - [Trimming, and what a replica keeps](trimming.md)
-- [An hour with an archive](an-hour-with-an-archive.md)
+- [An hour with an archive](an-hour-with-an-archive.md), and [the hour of the mixed load](the-hour.md)
+- [Runs of level 4](runs-of-level-4.md) beside the release before and the peers, and [the figures of earlier builds](figures-of-earlier-builds.md)
 - [A full disk must not stall its shards, or stay full](full-disks.md)
 - [The cost of archiving](the-cost-of-archiving.md)
 - [The directory starts from a base](directory-base.md)

@@ -1,7 +1,7 @@
 # Runs of capacity
 
 Hawser beside the release `48d06e0`, the floor and BookKeeper. The *floor* is a bare data path with the same hashes, signatures, TLS and syncs, and has only a flat load.
-No answer was wrong. [The manual](../docs/reference/performance.md) has the summary, and [another entry](links-cost.md) the account by stage.
+No answer was wrong. [One entry](figures-of-earlier-builds.md) has the summary, and [another entry](links-cost.md) the account by stage.
 
 ## Five four-core servers
 

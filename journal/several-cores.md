@@ -123,7 +123,7 @@ The neighbour had failed calls in 7 scenarios of 29, and 1,484 of them beside HT
 
 Three sets, each of five four-core servers and three eight-core load machines, ran `4edb28c2`, the last release `48d06e0`, the floor and BookKeeper in turn, flat and skewed.
 The floor has only a flat load. Each began on an empty disk, and warmed for 12 to 25 s at 30,000 a second. A step had 1 to 3 s of warm-up and 6 to 8 measured.
-One JVM on each load machine ran all steps, except the floor's. Set A's boxes were the slowest. [The manual](../docs/reference/performance.md#separate-servers) has the summary.
+One JVM on each load machine ran all steps, except the floor's. Set A's boxes were the slowest. [Another entry](figures-of-earlier-builds.md#separate-servers) has the summary.
 
 - **BookKeeper's capacity is 40,000 to 60,000,** not the 20,000 that we [found before](beside-bookkeeper.md) on busier hosts. Ours is 20,000 at best.
 - **The floor missed the limit at 40,000 in every set.** It too has a leader that each append must pass.
