@@ -16,9 +16,11 @@ The data folders had 30 GB in all. Each run was made once.
 | 3 | and options A and B below | 8 | 83 s at minute 5 | 5.6 GB | hand |
 | 4 | and C | 11 | 186 s at minute 8 | 6.6 GB | the 30 GB |
 | 5 | f78cf13a, and A, C and D | 7 | 28 s at most, and 14 at the end | 6.5 GB | its length |
+| 6, with no cap, and faults twice as often | the same | 19 | 42 s after a kill, then 1 to 3; after a rotation it rose to 194 s | 6.7 GB | the 30 GB |
 
 The rehearsal and run 5 had no failed call and no wrong answer, through an emptied node and a kill. The longest stall was 449 ms, and an event cost 154 to 190 µs in minutes without a fault.
-A run that is stopped leaves no report. The progress lines of those four show no failed append, through a kill and a freeze each.
+A run that is stopped leaves no report. The progress lines of the other five show no failed append, through a kill and a freeze each, but they count only appends that fail within about a second.
+In run 6 the rotation took 12 s, and the emptied node was ready 156 s after it was killed.
 
 ## The group falls behind
 
@@ -41,8 +43,9 @@ Look at the lag by shard first.
 ## What is still missed
 
 - **Trimmed log is freed more slowly than it comes.** In run 5 the node that served the group gained about 0.8 GB a minute, which is nearly all that it took, and the others held 3.1 to 4.4 GB. `local-retention` was 2 GiB.
+  With no cap the folders settled at 2.5 to 3.5 GB, and then grew without a pause from the rotation on, through an emptied node and a kill.
   The cause is not traced. Freeing a segment reads it, is charged for its whole duration, and shares a tenth of a core with the index's files.
-- **The group is not within 2 s.** It was up to 10 s behind before any fault.
+- **The group is not within 2 s.** It was up to 10 s behind before any fault, and run 6 shows that it can still fall minutes behind.
 - **The p99 of appends is about 45 ms, against 25.** The median was 9 or 10 ms in three one-minute trials, and 16 to 24 in longer runs. Nodes then synced about 80 times a second, against 190 after a restart.
   That fits the longer pause which `Linger` keeps for ten minutes after the host has taken time from it, but is not proven.
 - **Each node stops for 145 to 225 ms about once a minute,** for a full collection. On one core, arrays of 256 KiB or more go straight to the old generation, and the archive's buffers probably fill it.
