@@ -28,7 +28,7 @@ Four scripts failed, each by its own fault. None of their assertions was removed
 
 ## A later rule hides an earlier one
 
-The run on `079feca7` had survivors again. No rule had become needless, so no patch was deleted.
+The run on `079feca7` had survivors again. No rule was shown to be needless, so no patch was deleted.
 
 | Bug | Why its check passed | What catches it now |
 |---|---|---|
@@ -39,6 +39,8 @@ The run on `079feca7` had survivors again. No rule had become needless, so no pa
 | `stray-cursor-goes-to-the-cut` | 100 seeds did not show it. `LineageTest` states the rule, but `sim/plant` runs only the simulator's tests. | A reader of a recovery that is itself lost |
 | `full-skips-past-the-read-back` | The full member guards its own log, and the script damaged only what it held. | A script for what it skips |
 | `away-member-releases-a-move` | Members that leave now keep their logs until those are read back. | A new script |
+| `waiting-leader-forgets-doubt` | The retry was not proposed again even with the bug. By reading, the proposer now keeps its table through a silence. | The same script, which now also asserts the rule itself. We showed no wrong answer without the rule, nor that none is possible, so it stays. |
+| `move-needs-prompt-acks` | Not known | Nothing: it still survives `SlowMembersTest`. |
 
 **The check that failed with no bug planted.** Hostile seed 32 sent a block with five entries of a past term, and a true one of another shard. The node refused five and heeded one, as it should.
 But `Snapshot` had reached that shard's row through the node's held blocks, and filed it under the directory's replica. So two replicas seemed to change. The same fault could hide a change, by filing two rows

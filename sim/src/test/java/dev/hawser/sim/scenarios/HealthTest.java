@@ -111,7 +111,7 @@ class HealthTest {
             s.network.heal();
             s.until("A has its majority", () -> s.replica(s.a).isLed());
             Call retry = s.send(s.a, append);
-            s.run(200 * MILLI);
+            s.never(200 * MILLI, "A proposes while its entry is in doubt", () -> s.replica(s.a).takesProposals());
             entries.remove();
             assertTrue(assertInstanceOf(Reply.Appended.class, s.await(retry)).duplicate());
             assertEquals(before, terms(s));
