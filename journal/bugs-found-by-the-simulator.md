@@ -104,7 +104,7 @@ design's stated limit, not a bug, and the liar now stops short of it.
 | Seeds, and their commit | What the trace showed | Fix |
 |---|---|---|
 | `--archive` 883011, `cc5743fb` | A member of a restored shard that misses its first election saves that it is empty, as it must. A power loss kept that unsynced save, and the check took it for a false loss. | `Durable` allows a loss that the replica itself saved. |
-| `--archive` 9400748 and 9400988, `22e239fd` | The same member was not counted among the lost disks, so a forced removal or an old disk took the shard's majority. | `LossBudget` takes no disk between a vouch for an unfounded shard and its members' recovery, and gives no such vouch while one is lost. |
+| `--archive` 9400748 and 9400988, `22e239fd` | The same member was not counted among the lost disks, so a forced removal or an old disk took the shard's majority. | `LossBudget` counts such founders as lost. It also allows no vouch for an unfounded shard while a disk is lost, so random faults no longer try that. |
 | `--archive` 883027, `cc5743fb` | A frame that was sent under a choke at 5.8 s arrived at 79 s, long after the faults had ended. | `788742f8` |
 | `--resize` 9400049 and 9400083, `22e239fd` | A batch's result waited for the others while its replica left the shard and an empty one joined. The check blamed the empty one. | `OldDisks` allows an append's answer if the node's replica was recovered during the call. |
 

@@ -67,7 +67,7 @@ final class OldDisks extends Check {
         // its replica left the shard, and another joined.
         if (shard != null && !(reply instanceof Reply.Failure || reply instanceof Reply.Batch)
                 && call.boot.engine().replica(shard) != null
-                && !(reply instanceof Reply.Appended && wasRecoveredDuring(call, shard))) {
+                && !(call.isInBatch && reply instanceof Reply.Appended && wasRecoveredDuring(call, shard))) {
             requireCaughtUp(call.boot, shard, "answers for");
         }
     }

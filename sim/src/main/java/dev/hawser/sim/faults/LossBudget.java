@@ -35,7 +35,8 @@ final class LossBudget {
     boolean mayLose(Machine machine) {
         Set<Integer> lost = lost();
         lost.add(machine.node);
-        return machine.isFounded() && leftOut.isEmpty() && 2 * lost.size() < fewestMembers;
+        leftOut.forEach(founder -> lost.add(founder.node));
+        return machine.isFounded() && 2 * lost.size() < fewestMembers;
     }
 
     /** Returns whether a vouch may let shards be founded without all their members, and if so counts on that. */

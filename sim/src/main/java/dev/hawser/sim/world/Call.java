@@ -5,9 +5,11 @@ import dev.hawser.api.Request;
 /** One request to one node. */
 public final class Call extends Invocation {
     public final Boot boot;
+    public final boolean isInBatch;
 
-    Call(World world, Boot boot, Request request) {
+    Call(World world, Boot boot, Request request, boolean isInBatch) {
         super(world, boot, request);
         this.boot = boot;
+        this.isInBatch = isInBatch;
     }
 }

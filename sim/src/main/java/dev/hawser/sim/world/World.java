@@ -161,10 +161,10 @@ public final class World {
     }
 
     public Call call(Boot boot, Request request, long delayNanos, Consumer<Reply> then) {
-        Call call = new Call(this, boot, request);
+        Call call = new Call(this, boot, request, false);
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
-        List<Call> items = Invocation.itemsOf(request).stream().map(item -> new Call(this, boot, item)).toList();
+        List<Call> items = Invocation.itemsOf(request).stream().map(item -> new Call(this, boot, item, true)).toList();
         items.forEach(item -> tell(watcher -> watcher.asked(item)));
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
                 .open(request instanceof Request.Write append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
