@@ -52,6 +52,7 @@ A recovery restarts a majority of the replicas, and so one of any majority that 
 
 The price is a second command after the next outage. With two of five members lost, or one of three, that is the restart of any one node. Nor does it help any longer to declare a loss ahead of a blackout.
 A statement that is given *after* a recovery, to a majority of given-up disks, still revives their history, as a vouch for them does.
+So while the command waits, it tells a node that answers late, after the same checks as at first, but never tells a node twice.
 
 ## Two automatic rules that were not built
 

@@ -37,6 +37,9 @@ public final class NodeLost extends AdminCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "120", description = "Stop waiting for the shards to serve after this long (default: ${DEFAULT-VALUE}). The statement stands.")
     private int seconds;
 
+    /** A run tells no node twice, since a restart or a recovery must end the statement. */
+    private final Set<Integer> asked = new TreeSet<>();
+
     @Override
     protected void checkUsage() {
         requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
@@ -44,6 +47,41 @@ public final class NodeLost extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
+        Set<Integer> told = declare(admin);
+        if (told.isEmpty()) {
+            throw CliException.failed("no node took the statement");
+        }
+        admin.calls().announce(Collections.min(told), Admin.actor(), action());
+        ClusterStatus after = awaitShards(admin);
+        if (!after.shard(Shards.DIRECTORY).serving() || !admin.record(new Change.Remark(action()))) {
+            noteUnlisted();
+        }
+        List<Integer> serving = shards(after, ShardStatus::serving);
+        List<Integer> down = shards(after, shard -> !shard.serving());
+        print(new Declared(nodes, serving, down), "Declared " + Names.nodes(nodes) + " lost."
+                + (serving.isEmpty() ? "" : " Taking writes: " + Names.shards(serving) + "."));
+        if (isWorthWaiting(after)) {
+            throw CliException.failed("still no writes to " + Names.shards(down) + " after " + seconds
+                    + " s; `hawser status` says why. If a node has restarted meanwhile, run this again");
+        }
+        if (!down.isEmpty()) {
+            terminal().note("Still down: " + Names.shards(down) + ". `hawser status` says what else is needed.");
+        }
+    }
+
+    private ClusterStatus awaitShards(Admin admin) throws InterruptedException {
+        Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
+        ClusterStatus status = admin.survey();
+        while (isWorthWaiting(status) && deadline.pause()) {
+            if (!asked.containsAll(status.reports().keySet())) {
+                declare(admin);
+            }
+            status = admin.survey();
+        }
+        return status;
+    }
+
+    private ClusterStatus checkedSurvey(Admin admin) throws InterruptedException {
         ClusterStatus before = surveyUntil(admin, UNTIL_MISSED,
                 status -> !Collections.disjoint(nodes, status.reports().keySet())
                         || nodes.stream().filter(status.topology()::hasNode).allMatch(status::isMissedByAll));
@@ -52,22 +90,7 @@ public final class NodeLost extends AdminCommand {
             throw CliException.failed("this needs level 4, and the cluster is at level " + before.level()
                     + "; `hawser status` says what can be done");
         }
-        declare(admin, before);
-        ClusterStatus after = surveyUntil(admin, Duration.ofSeconds(seconds), status -> returning(status).isEmpty());
-        if (!after.shard(Shards.DIRECTORY).serving() || !admin.record(new Change.Remark(action()))) {
-            noteUnlisted();
-        }
-        List<Integer> serving = shards(after, ShardStatus::serving);
-        List<Integer> down = shards(after, shard -> !shard.serving());
-        print(new Declared(nodes, serving, down), "Declared " + Names.nodes(nodes) + " lost."
-                + (serving.isEmpty() ? "" : " Taking writes: " + Names.shards(serving) + "."));
-        if (!returning(after).isEmpty()) {
-            throw CliException.failed("still no writes to " + Names.shards(down) + " after " + seconds
-                    + " s; `hawser status` says why. If a node has restarted meanwhile, run this again");
-        }
-        if (!down.isEmpty()) {
-            terminal().note("Still down: " + Names.shards(down) + ". `hawser status` says what else is needed.");
-        }
+        return before;
     }
 
     private static void requireGone(ClusterStatus status, int node) {
@@ -82,24 +105,31 @@ public final class NodeLost extends AdminCommand {
         }
     }
 
-    /** A node whose disk is old or empty may refuse, and a shard needs only a majority to have the statement. */
-    private void declare(Admin admin, ClusterStatus status) {
+    /** Tells the nodes that answer for the first time, and returns those that took it. An old or empty disk may refuse. */
+    private Set<Integer> declare(Admin admin) throws InterruptedException {
+        ClusterStatus status = checkedSurvey(admin);
+        List<Integer> fresh = status.reports().keySet().stream().filter(node -> !asked.contains(node)).toList();
+        asked.addAll(fresh);
         Authority authority = admin.authority();
         SecureRandom random = new SecureRandom();
-        Answers<byte[]> answers = Admin.await(admin.calls().declareLost(status.reports().keySet(), told -> {
+        Answers<byte[]> answers = Admin.await(admin.calls().declareLost(fresh, told -> {
             long boot = Objects.requireNonNull(status.reports().get(told)).boot();
             return nodes.stream().map(node -> LostDisk.sign(admin.cluster(), authority.epoch(), authority.signingKey(),
                     node, boot, random.nextLong())).toList();
         }));
         answers.failed().forEach((node, why) -> terminal().note("hawser: node " + node + " did not take it: " + why));
-        if (answers.given().isEmpty()) {
-            throw CliException.failed("no node took the statement");
-        }
-        admin.calls().announce(Collections.min(answers.given().keySet()), Admin.actor(), action());
+        return answers.given().keySet();
     }
 
     private String action() {
         return "declare " + Names.nodes(nodes) + " lost";
+    }
+
+    private boolean isWorthWaiting(ClusterStatus status) {
+        Predicate<Integer> isLate = node -> !nodes.contains(node) && status.silent().containsKey(node)
+                && !status.isGone(node);
+        return !returning(status).isEmpty()
+                || !shards(status, shard -> !shard.serving() && shard.voters().stream().anyMatch(isLate)).isEmpty();
     }
 
     /** The shards that are down, and need nothing more. */

@@ -4,8 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,36 @@ class NodeLostTest {
             cluster.emptyDisk(4);
             cluster.start(4, 5);
             cluster.awaitAtRest();
+        }
+    }
+
+    @Test
+    void aNodeThatAnswersLateIsToldToo() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.stop(1, 2, 3);
+            cluster.start(1, 2);
+            cluster.awaitSaying("`hawser node lost 3`");
+            var tellings = new AtomicInteger();
+            var reportsSince = new AtomicInteger();
+            cluster.replace(1, AdminClient.LOST_DISKS, honest -> (credential, call) -> {
+                tellings.incrementAndGet();
+                return honest.call(credential, call);
+            });
+            cluster.replace(1, AdminClient.STATUS, honest -> (credential, call) -> {
+                if (tellings.get() > 0) {
+                    reportsSince.incrementAndGet();
+                }
+                return honest.call(credential, call);
+            });
+            // A survey asks a node at most twice, so node 2 misses a whole one after node 1 was told.
+            cluster.replace(2, AdminClient.STATUS, honest -> (credential, call) -> reportsSince.get() > 2
+                    ? honest.call(credential, call)
+                    : Reply.Failure.of(ErrorCode.UNAVAILABLE, "not yet"));
+
+            var ran = cluster.ok("node lost 3");
+            assertEquals("Declared node 3 lost. Taking writes: the directory and shard 0.", ran.out().strip(),
+                    ran::err);
+            assertEquals(1, tellings.get());
         }
     }
 
