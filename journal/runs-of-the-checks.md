@@ -356,7 +356,7 @@ were acknowledged. No rule of safety was broken.
 
 | What failed | Cause |
 |---|---|
-| Two shards took no writes for over two minutes after `node lost` had exited with 0 | The command tells only the nodes that answer its first survey. One that had just started was not told. It had led both shards, and a candidate must have the statement itself. |
+| Two shards took no writes for over two minutes after `node lost` had exited with 0 | The command told only the nodes that answer its first survey. One that had just started was not told. It had led both shards, and a candidate must have the statement itself. |
 | 126 HTTPS calls during `rotate-authority` | Torture's. After a liar, its caller uses `crl.pem`, and so refuses the nodes until it has the new files, as the manual says. |
 | `repair` rebuilt nothing, which ended the run | Torture's. After 15 replacements, three of the five remaining nodes shared a zone, and no repair may give a zone a majority. |
 
