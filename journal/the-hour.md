@@ -49,3 +49,5 @@ Look at the lag by shard first.
 - **The p99 of appends is about 45 ms, against 25.** The median was 9 or 10 ms in three one-minute trials, and 16 to 24 in longer runs. Nodes then synced about 80 times a second, against 190 after a restart.
   That fits the longer pause which `Linger` keeps for ten minutes after the host has taken time from it, but is not proven.
 - **Each node stops for 145 to 225 ms about once a minute,** for a full collection. On one core, arrays of 256 KiB or more go straight to the old generation, and the archive's buffers probably fill it.
+
+A last run of 8 minutes, without the cap and with C and D but not A, left the group 261 s behind. No call failed, the archive verified, and the longest stall was 1,040 ms.
