@@ -57,6 +57,12 @@ The p99 in ms, and the servers' and the clients' µs for an append in the first 
 The mixed load's appends had a p99 of 10 or 11 ms at 62,500 events a second, and of 19, 18 and 23 at 200,000. The group's lag reached 8.5 to 9.2 s, and 16 s.
 We did not trace that, and the runs are too short to tell a slow start from a slow worker. They predate [the longer turns for busy shards](the-hour.md).
 
+## 300 processes
+
+One run of `WARMUP=20 MEASURE=10 CHANGES=100 bench/crowd 300 2048 12500`, at `ecde7a52` on 32 cores. Test suites shared them at its start and for its last 40 s.
+With no change, no append failed and the p99 was 487 ms. The rotation then took 46 s and 150 moves took 58. Meanwhile 5 appends were refused and 28 had no known outcome,
+a shard stalled for 9.8 s, and there were 251 elections. No answer was wrong. **That is a miss,** and it is not traced.
+
 ## No run on many machines
 
 Each size was to be tried only once the one below had passed, and [the hour](the-hour.md) did not. So level 4 has not run on 40, 60 or 600 machines.
