@@ -27,7 +27,7 @@ class LastKeeperTest {
         try (var cluster = new OperatedCluster(dir.resolve("old"), 4, 1, Map.of("local-retention", "1MiB"))) {
             Path settings = cluster.bundle(4).resolve("node.conf");
             Files.writeString(settings, Files.readString(settings).replace("1MiB", "1GiB"));
-            restartTheKeeper(cluster);
+            restart(cluster, 4);
             cluster.ok("archive set " + vault);
             cluster.ok("tenant create acme");
             append(cluster, '1');
@@ -44,8 +44,10 @@ class LastKeeperTest {
             byte[] bytes = Files.readAllBytes(volume);
             bytes[bytes.length / 2] ^= 1;
             Files.write(volume, bytes);
-            // It forgets the others' readings, as it does within an hour.
-            restartTheKeeper(cluster);
+            // All forget their readings, as they do within an hour. The keeper is last, or another could tell it again.
+            for (int node = 1; node <= 4; node++) {
+                restart(cluster, node);
+            }
 
             String why = "only node 4 and the archive are known to keep some events of shard 0";
             cluster.refused("node remove 4", why);
@@ -69,9 +71,9 @@ class LastKeeperTest {
         }
     }
 
-    private static void restartTheKeeper(OperatedCluster cluster) throws Exception {
-        cluster.stop(4);
-        cluster.start(4);
+    private static void restart(OperatedCluster cluster, int node) throws Exception {
+        cluster.stop(node);
+        cluster.start(node);
         cluster.awaitAtRest();
     }
 }
