@@ -14,7 +14,11 @@ public enum ErrorCode {
     /** The token or cursor is past the place at which a restore cut its shard. */
     LOST_IN_RESTORE(410),
     /** An earlier append to the same stream in a batch did not succeed, so this one was not written. */
-    SKIPPED(424);
+    SKIPPED(424),
+    /** The stream has been erased, its tenant has been deleted, or the events asked for have expired. */
+    ERASED(410),
+    /** A hold stops the removal. */
+    HELD(409);
 
     static final List<ErrorCode> ALL = List.of(values());
 
