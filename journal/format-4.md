@@ -97,10 +97,10 @@ Entries from before level 4 have neither. For those the order that sets the poli
 
 | Removed | What stays in the log, the volume and an export | Anyone checks |
 |---|---|---|
-| A tenant | `u8 9`, the owner tag and the body's digest | that the tag is that of the removal's tenant |
+| A tenant | `u8 9`, the tenant's id and the body's digest | the owner tag that the id gives, and that the removal is that tenant's |
 | A stream, or its old part | the section's `Names`, and each event's digest | the section's digest, and that the removal covers its stream and index |
 
-A section with no events is invalid today, so a count of 0 followed by `list<hash>` is a removed section, in kinds 0, 2 and 6 alike. The entry's hash is the same with or
+A section with no events is invalid today, so a count of 0 followed by `count number, dataBytes number, keyed bool` and each event's `[key id] digest hash` is a removed section, in kinds 0, 2 and 6 alike. The entry's hash is the same with or
 without it. A stub is never valid in a proposal. In a copy, it comes after the removal and a checkpoint that proves it committed.
 
 An expired event also keeps the 16-byte index key of its id, so that a late retry is refused and not billed again. The chain does not prove that key. A third digest could, for new events

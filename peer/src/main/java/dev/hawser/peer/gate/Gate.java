@@ -15,6 +15,7 @@ import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.log.TenantStub;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -369,7 +370,7 @@ public final class Gate {
         for (Entry entry : batch.entries()) {
             Rejection rejection = switch (entry.body()) {
                 case ControlEntry control -> checkControl(shard, entry.term(), control);
-                case EventsBody _ -> Claim.check(entry, membership, ledTerm);
+                case EventsBody _,TenantStub _ -> Claim.check(entry, membership, ledTerm);
             };
             if (rejection != null) {
                 return rejection;

@@ -7,7 +7,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 
 /** What an entry holds: a tenant's events, or a statement about the shard itself. */
-public sealed interface Body permits EventsBody, ControlEntry {
+public sealed interface Body permits EventsBody, TenantStub, ControlEntry {
     Hash digest();
 
     /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
@@ -31,8 +31,13 @@ public sealed interface Body permits EventsBody, ControlEntry {
         return events;
     }
 
-    /** Whether it has several sections or an event with a time, which no release before format 4 can read. */
+    /** Whether it has several sections, a stub or an event with a time, which no release before format 4 can read. */
     default boolean hasFormat4Events() {
+        return false;
+    }
+
+    /** Whether it lacks events that its digest covers. See {@link Stubs}. */
+    default boolean hasStubs() {
         return false;
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
+import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * Checks the encoding of an {@link EventsBody}, finds its sections and events, and hashes them where they lie. It is the only
  * reader of that encoding. One thread may use it for body after body, and reading makes no object for a section or an event.
  *
- * <p>A plain append has one section. Events are numbered through the whole body. Offsets are positions of the reader, and
+ * <p>A plain append has one section, and a {@link TenantStub} none. Events are numbered through the whole body. Offsets are positions of the reader, and
  * methods that take {@code bytes} expect the array that those count in.
  */
 public final class BodyLayout {
@@ -25,18 +26,21 @@ public final class BodyLayout {
     private static final int FIRST_VERSION = 0;
     private static final int STREAM = 1;
     private static final int STREAM_END = 2;
-    private static final int HEADER_END = 3;
+    private static final int NAMES_END = 3;
     private static final int END_EVENT = 4;
     private static final int DATA_BYTES = 5;
-    private static final int SECTION_WORDS = 6;
+    /** 0 unless the section is a stub. */
+    private static final int STUB_EVENT_BYTES = 6;
+    private static final int SECTION_WORDS = 7;
 
-    // The offsets that are kept for each event.
+    // The offsets that are kept for each event. A stub has its key at ID, and its digest just before END.
     private static final int SALT = 0;
     private static final int ID = 1;
     private static final int ID_END = 2;
     private static final int TIME = 3;
     private static final int END = 4;
     private static final int MARKS = 5;
+    private static final int KEYED_STUB_BYTES = 2 * Long.BYTES + Hash.BYTES;
 
     private BatchFormat format = BatchFormat.V2;
     private long timeMillis;
@@ -47,6 +51,7 @@ public final class BodyLayout {
     private int end;
     private boolean atomic = true;
     private boolean timed;
+    private boolean stubs;
     private int sections;
     private int events;
     private long[] words = new long[SECTION_WORDS];
@@ -54,9 +59,9 @@ public final class BodyLayout {
     /** The digests of the events, and then those of the sections. */
     private final WireWriter digests = new WireWriter(Hash.BYTES);
 
-    /** Whether blocks and runs hold entries of this kind. */
+    /** Whether runs hold entries of this kind. Blocks do too, but for stubs. */
     public static boolean isBulk(int kind) {
-        return kind == BatchFormat.V2.kind || kind == Sections.KIND;
+        return kind == BatchFormat.V2.kind || kind == Sections.KIND || kind == TenantStub.KIND;
     }
 
     /** Passes over a body that came from elsewhere, from just after its kind. */
@@ -66,9 +71,14 @@ public final class BodyLayout {
 
     /** A body that this process has encoded is {@code own}. Its counts and versions are left for its receivers to judge. */
     void read(int kind, WireReader in, boolean own) {
+        if (kind == TenantStub.KIND) {
+            readTenantStub(in);
+            return;
+        }
         boolean plain = kind != Sections.KIND;
         long firstVersion = plain ? in.number() : 0;
         begin(plain ? BatchFormat.ofKind(kind) : BatchFormat.V2, in.number(), in);
+        readTenantName(in);
         atomic = plain || in.bool();
         int count = plain ? 1 : in.smallNumber();
         WireReader.require(own || plain || (count >= 2 && count <= Limits.APPEND_STREAMS), "bad number of sections");
@@ -90,6 +100,7 @@ public final class BodyLayout {
         BodyLayout layout = new BodyLayout();
         WireReader in = new WireReader(encoded);
         layout.begin(format, 0, in);
+        layout.readTenantName(in);
         layout.readEvents(layout.readSectionHeader(1, in), in);
         return layout;
     }
@@ -98,13 +109,31 @@ public final class BodyLayout {
         format = batchFormat;
         timeMillis = time;
         timed = false;
+        stubs = false;
         sections = 0;
         events = 0;
         tenantAt = in.position();
         tenantHigh = in.i64();
         tenantLow = in.i64();
+    }
+
+    private void readTenantName(WireReader in) {
         in.skipString();
         tenantEnd = in.position();
+    }
+
+    private void readTenantStub(WireReader in) {
+        begin(BatchFormat.V2, 0, in);
+        foundStub();
+        atomic = true;
+        tenantEnd = in.position();
+        in.skip(Hash.BYTES);
+        end = in.position();
+    }
+
+    private void foundStub() {
+        WireReader.require(tenantHigh != 0 || tenantLow != 0, "the cluster's own entries are never removed");
+        stubs = true;
     }
 
     /** Returns the number of its events. */
@@ -117,8 +146,17 @@ public final class BodyLayout {
         if (format == BatchFormat.V1) {
             in.skip(BatchFormat.SALT_BYTES);
         }
+        words[at + NAMES_END] = in.position();
+        words[at + STUB_EVENT_BYTES] = 0;
         int size = in.smallNumber();
-        words[at + HEADER_END] = in.position();
+        // An append with no events, which its receivers refuse, ends here.
+        if (size == 0 && in.hasMore()) {
+            foundStub();
+            size = in.smallNumber();
+            words[at + DATA_BYTES] = in.smallNumber();
+            WireReader.require(words[at + DATA_BYTES] <= SealedBatch.MAX_WEIGHT, "bad size of removed events");
+            words[at + STUB_EVENT_BYTES] = in.bool() ? KEYED_STUB_BYTES : Hash.BYTES;
+        }
         return size;
     }
 
@@ -127,6 +165,28 @@ public final class BodyLayout {
         if (endMark > marks.length) {
             marks = Arrays.copyOf(marks, Math.max(endMark, 2 * marks.length));
         }
+        if (isStub(sections)) {
+            markStubs(endMark, in);
+        } else {
+            words[sections * SECTION_WORDS + DATA_BYTES] = markEvents(endMark, in);
+        }
+        events += size;
+        end = in.position();
+        words[sections++ * SECTION_WORDS + END_EVENT] = events;
+    }
+
+    private void markStubs(int endMark, WireReader in) {
+        for (int mark = events * MARKS; mark < endMark; mark += MARKS) {
+            marks[mark + ID] = in.position();
+            in.skip(word(sections, STUB_EVENT_BYTES));
+            marks[mark + TIME] = in.position();
+            marks[mark + END] = in.position();
+            marks[mark + SALT] = -1;
+        }
+    }
+
+    /** Returns the bytes of their data and metadata. */
+    private long markEvents(int endMark, WireReader in) {
         long dataBytes = 0;
         boolean v2 = format == BatchFormat.V2;
         for (int mark = events * MARKS; mark < endMark; mark += MARKS) {
@@ -150,10 +210,38 @@ public final class BodyLayout {
             }
             marks[mark + END] = in.position();
         }
-        events += size;
-        end = in.position();
-        words[sections * SECTION_WORDS + DATA_BYTES] = dataBytes;
-        words[sections++ * SECTION_WORDS + END_EVENT] = events;
+        return dataBytes;
+    }
+
+    private boolean isStub(int section) {
+        return word(section, STUB_EVENT_BYTES) != 0;
+    }
+
+    private boolean isRemoved(int event) {
+        return marks[event * MARKS + SALT] < 0;
+    }
+
+    /** An offset in an event that must be whole. */
+    private int mark(int event, int mark) {
+        Invariant.check(!isRemoved(event), "nobody reads a removed event");
+        return marks[event * MARKS + mark];
+    }
+
+    public Remains remains(int section) {
+        return switch (word(section, STUB_EVENT_BYTES)) {
+            case 0 -> Remains.EVENTS;
+            case KEYED_STUB_BYTES -> Remains.ID_KEYS;
+            default -> Remains.DIGESTS;
+        };
+    }
+
+    /** As {@link Body#hasStubs()}. */
+    public boolean hasStubs() {
+        return stubs;
+    }
+
+    boolean hasTimes() {
+        return timed;
     }
 
     private int word(int section, int word) {
@@ -185,8 +273,9 @@ public final class BodyLayout {
         return tenantEnd;
     }
 
+    /** Empty for a {@link TenantStub}. */
     public String tenant(byte[] bytes) {
-        return readerAt(bytes, tenantNameAt()).string();
+        return sections == 0 ? "" : readerAt(bytes, tenantNameAt()).string();
     }
 
     /** As {@link EventsBody#atomic()}. */
@@ -196,7 +285,7 @@ public final class BodyLayout {
 
     /** As {@link Body#hasFormat4Events()}. */
     public boolean hasFormat4Events() {
-        return timed || sections > 1;
+        return timed || stubs || sections > 1;
     }
 
     /** As {@link Body#weight()}. */
@@ -243,14 +332,14 @@ public final class BodyLayout {
         return word(section, STREAM_END);
     }
 
-    /** The sum of its events' {@link Event#size()}. */
+    /** The sum of its events' {@link Event#size()}. A stub says what it was, which no hash proves. */
     public int dataBytes(int section) {
         return word(section, DATA_BYTES);
     }
 
-    /** Where the section's first event is. */
-    int headerEnd(int section) {
-        return word(section, HEADER_END);
+    /** Where the number of the section's events is. */
+    int namesEnd(int section) {
+        return word(section, NAMES_END);
     }
 
     public String stream(byte[] bytes, int section) {
@@ -267,12 +356,16 @@ public final class BodyLayout {
                 beginKey(sha, Domain.STREAM_KEY, tenantHigh, tenantLow).raw(bytes, at, streamEnd(section) - at));
     }
 
+    /** If a stub has no keys, half of the event's digest stands in, which is the key of no id. */
     public Id128 eventKey(byte[] bytes, Id128 streamKey, int event) {
+        if (isRemoved(event)) {
+            return Id128.read(readerAt(bytes, marks[event * MARKS + ID]));
+        }
         return key(eventKey(Sha256.local(), bytes, streamKey.high(), streamKey.low(), event));
     }
 
     Sha256 eventKey(Sha256 sha, byte[] bytes, long streamHigh, long streamLow, int event) {
-        int at = marks[event * MARKS + ID];
+        int at = mark(event, ID);
         int length = marks[event * MARKS + ID_END] - at;
         return sha.finish(beginKey(sha, Domain.EVENT_KEY, streamHigh, streamLow).raw(bytes, at, length));
     }
@@ -296,7 +389,9 @@ public final class BodyLayout {
     }
 
     Hash eventDigest(byte[] bytes, int event) {
-        return eventDigest(Sha256.local(), bytes, event).hash();
+        return isRemoved(event)
+                ? Hash.read(readerAt(bytes, marks[event * MARKS + END] - Hash.BYTES))
+                : eventDigest(Sha256.local(), bytes, event).hash();
     }
 
     private Sha256 eventDigest(Sha256 sha, byte[] bytes, int event) {
@@ -306,13 +401,17 @@ public final class BodyLayout {
 
     /** As {@link Body#digest()}. */
     public Hash digest(byte[] bytes) {
-        return digest(Sha256.local(), bytes).hash();
+        return sections == 0 ? Hash.read(readerAt(bytes, tenantEnd)) : digest(Sha256.local(), bytes).hash();
     }
 
     Sha256 digest(Sha256 sha, byte[] bytes) {
         digests.reset();
         for (int event = 0; event < events; event++) {
-            eventDigest(sha, bytes, event).write(digests);
+            if (isRemoved(event)) {
+                eventDigest(bytes, event).write(digests);
+            } else {
+                eventDigest(sha, bytes, event).write(digests);
+            }
         }
         if (sections == 1) {
             return sectionDigest(sha, bytes, 0);
@@ -328,13 +427,17 @@ public final class BodyLayout {
         int at = streamAt(section);
         int first = firstEvent(section);
         return sha.finish(format.beginDigest(sha, firstVersion(section), timeMillis)
-                .raw(bytes, tenantAt, tenantEnd - tenantAt).raw(bytes, at, headerEnd(section) - at)
+                .raw(bytes, tenantAt, tenantEnd - tenantAt).raw(bytes, at, namesEnd(section) - at)
+                .number(endEvent(section) - first)
                 .raw(digests.array(), first * Hash.BYTES, (endEvent(section) - first) * Hash.BYTES));
     }
 
     /** Copies the body out of the reader that has just passed over it. */
-    EventsBody body(WireReader in) {
+    Body body(WireReader in) {
         byte[] bytes = in.copySince(tenantAt);
+        if (sections == 0) {
+            return new TenantStub(tenantId(), Hash.read(readerAt(bytes, tenantEnd - tenantAt)));
+        }
         if (sections == 1) {
             return new EventBatch(firstVersion(0), timeMillis, new UnsequencedAppend(format, bytes));
         }
@@ -353,7 +456,7 @@ public final class BodyLayout {
     /** The ids of the section's events, each in UTF-8. */
     public List<byte[]> ids(byte[] bytes, int section) {
         return IntStream.range(firstEvent(section), endEvent(section))
-                .mapToObj(event -> readerAt(bytes, marks[event * MARKS + ID]).bytes()).toList();
+                .mapToObj(event -> readerAt(bytes, mark(event, ID)).bytes()).toList();
     }
 
     /** The event's own time, or else the entry's, rounded down to milliseconds since 1970. */
@@ -368,7 +471,7 @@ public final class BodyLayout {
 
     /** As {@link Event#size()}. */
     public int eventSize(byte[] bytes, int event) {
-        WireReader in = readerAt(bytes, marks[event * MARKS + ID_END]);
+        WireReader in = readerAt(bytes, mark(event, ID_END));
         in.skipBytes(); // the type
         in.u8(); // the flags
         int data = in.smallNumber();
@@ -377,11 +480,11 @@ public final class BodyLayout {
     }
 
     Id128 salt(byte[] bytes, int event) {
-        return Id128.read(readerAt(bytes, marks[event * MARKS + SALT]));
+        return Id128.read(readerAt(bytes, mark(event, SALT)));
     }
 
     public Event event(byte[] bytes, int event) {
-        WireReader in = readerAt(bytes, marks[event * MARKS + ID]);
+        WireReader in = readerAt(bytes, mark(event, ID));
         return format == BatchFormat.V1 ? Event.readWithoutMetadata(in) : Event.readWithTime(in);
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.api.StoredEvent;
+import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
@@ -19,6 +20,17 @@ public final class Entry {
         this.header = new Header(shard, term, index, previous, Header.ownerTag(body.owner(), index), body.digest());
         this.position = header.position(cluster);
         this.body = body;
+    }
+
+    private Entry(Entry whole, Body stripped) {
+        header = whole.header;
+        position = whole.position;
+        body = stripped;
+    }
+
+    Entry with(Body stripped) {
+        Invariant.check(stripped.digest().equals(header.bodyDigest()), "a stub has the digest of what it stands for");
+        return new Entry(this, stripped);
     }
 
     public Header header() {
@@ -49,9 +61,9 @@ public final class Entry {
         return position.hash();
     }
 
-    /** All its events, section by section, as a client sees them. */
+    /** All its events that have not been removed, section by section, as a client sees them. */
     public List<StoredEvent> events() {
-        return body.sections().stream()
+        return body.sections().stream().filter(section -> !section.hasStubs())
                 .flatMap(section -> LongStream.rangeClosed(section.firstVersion(), section.lastVersion())
                         .mapToObj(version -> section.stored(version, index())))
                 .toList();

@@ -65,6 +65,25 @@ public final class EntryView {
         return layout.atomic();
     }
 
+    /** As {@link Body#hasStubs()}. A {@link TenantStub} has no sections. */
+    public boolean hasStubs() {
+        return layout.hasStubs();
+    }
+
+    /** A stub still {@link #has} its versions, but nobody may ask for them as {@link #stored}. */
+    public Remains remains(int section) {
+        return layout.remains(section);
+    }
+
+    public int events(int section) {
+        return layout.endEvent(section) - layout.firstEvent(section);
+    }
+
+    /** As {@link BodyLayout#dataBytes}. */
+    public int dataBytes(int section) {
+        return layout.dataBytes(section);
+    }
+
     public String stream(int section) {
         return streams[section];
     }
@@ -80,7 +99,7 @@ public final class EntryView {
 
     public boolean has(int section, long version) {
         return version >= firstVersion(section)
-                && version - firstVersion(section) < layout.endEvent(section) - layout.firstEvent(section);
+                && version - firstVersion(section) < events(section);
     }
 
     /** The section that has this version of the stream, or -1. */

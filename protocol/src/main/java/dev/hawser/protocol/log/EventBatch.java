@@ -50,7 +50,12 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
 
     @Override
     public boolean hasFormat4Events() {
-        return unsequenced.hasTimes();
+        return unsequenced.hasTimes() || hasStubs();
+    }
+
+    @Override
+    public boolean hasStubs() {
+        return unsequenced.remains() != Remains.EVENTS;
     }
 
     @Override

@@ -43,6 +43,11 @@ public record Sections(boolean atomic, List<EventBatch> sections) implements Eve
     }
 
     @Override
+    public boolean hasStubs() {
+        return sections.stream().anyMatch(EventBatch::hasStubs);
+    }
+
+    @Override
     public Hash digest() {
         return digest(atomic, sections.stream().map(EventBatch::digest).toList());
     }

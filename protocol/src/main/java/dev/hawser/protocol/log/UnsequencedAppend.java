@@ -27,7 +27,9 @@ public final class UnsequencedAppend {
     private final BatchFormat format;
     private final byte[] encoded;
     private final int streamAt;
-    private final int headerEnd;
+    private final int namesEnd;
+    private final Remains remains;
+    private final int dataBytes;
     private final boolean timed;
     private final int weight;
     private final Id128 tenantId;
@@ -63,8 +65,10 @@ public final class UnsequencedAppend {
         this.format = format;
         this.encoded = encoded;
         streamAt = layout.streamAt(0);
-        headerEnd = layout.headerEnd(0);
-        timed = layout.hasFormat4Events();
+        namesEnd = layout.namesEnd(0);
+        remains = layout.remains(0);
+        dataBytes = layout.dataBytes(0);
+        timed = layout.hasTimes();
         tenantId = layout.tenantId();
         this.tenant = tenant == null ? layout.tenant(encoded) : tenant;
         this.stream = stream == null ? layout.stream(encoded, 0) : stream;
@@ -144,7 +148,32 @@ public final class UnsequencedAppend {
     }
 
     Hash digest(long firstVersion, long timeMillis) {
-        return format.digest(firstVersion, timeMillis, encoded, 0, headerEnd, eventDigests);
+        WireWriter out = format.beginDigest(Sha256.local(), firstVersion, timeMillis).raw(encoded, 0, namesEnd);
+        return Sha256.of(out.list(eventDigests, Hash::write));
+    }
+
+    /** Unless it is {@link Remains#EVENTS}, this is a stub, and nobody may ask for its events or their ids. */
+    public Remains remains() {
+        return remains;
+    }
+
+    /** As {@link BodyLayout#dataBytes}. */
+    public int dataBytes() {
+        return dataBytes;
+    }
+
+    /** With no more than this left of it. */
+    UnsequencedAppend cutTo(Remains left) {
+        if (!left.isLessThan(remains)) {
+            return this;
+        }
+        boolean keyed = left == Remains.ID_KEYS;
+        WireWriter out = new WireWriter().raw(encoded, 0, namesEnd).number(0).number(eventKeys.size()).number(dataBytes)
+                .bool(keyed);
+        for (int event = 0; event < eventKeys.size(); event++) {
+            eventDigests.get(event).write(keyed ? eventKeys.get(event).write(out) : out);
+        }
+        return new UnsequencedAppend(format, out.toBytes(), tenant, stream);
     }
 
     /** A stream's key in the index. */

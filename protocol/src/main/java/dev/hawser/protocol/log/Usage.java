@@ -18,9 +18,7 @@ public record Usage(long events, long bytes) {
             if (entry.stream(section).startsWith(Limits.RESERVED_PREFIX)) {
                 continue;
             }
-            for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
-                usage = usage.plus(new Usage(1, entry.stored(section, version).event().size()));
-            }
+            usage = usage.plus(new Usage(entry.events(section), entry.dataBytes(section)));
         }
         return usage;
     }

@@ -10,6 +10,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.TenantStub;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
@@ -31,8 +32,10 @@ public final class Words {
         return "s" + entry.shard() + " " + of(entry.position()) + " " + switch (entry.body()) {
             case EventsBody events -> events.sections().stream()
                     .map(section -> section.unsequenced().tenant() + "/" + section.unsequenced().stream()
-                            + " v" + section.firstVersion() + " " + ids(section.unsequenced().events()))
+                            + " v" + section.firstVersion() + " "
+                            + (section.hasStubs() ? "removed" : ids(section.unsequenced().events())))
                     .collect(Collectors.joining(" and "));
+            case TenantStub _ -> "removed";
             case ControlEntry controlEntry ->
                 of(controlEntry.configuration()) + " directory " + controlEntry.directoryVersion();
         };
