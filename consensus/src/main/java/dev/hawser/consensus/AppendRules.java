@@ -2,10 +2,12 @@ package dev.hawser.consensus;
 
 import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
@@ -50,7 +52,9 @@ final class AppendRules {
                     : Rejection.RETIRED_KEY;
         }
         Rejection rejection = checkSealer(activeConfiguration, batch.seal());
-        if (rejection != null || controlEntry == null) {
+        if (rejection == null && batch.first().body() instanceof RulingEntry ruling) {
+            return isApproved(activeConfiguration, ruling) ? null : Rejection.NO_QUORUM;
+        } else if (rejection != null || controlEntry == null) {
             return rejection;
         }
         if (activeConfiguration.control() == null
@@ -60,6 +64,17 @@ final class AppendRules {
         return isStep(activeConfiguration.configuration(), controlEntry.configuration(), membership)
                 ? null
                 : Rejection.UNORDERED_ROSTER;
+    }
+
+    /**
+    * A hold is acknowledged only once a control entry after it has committed. So approvals that were gathered before the
+    * hold cannot be used after that.
+    */
+    static boolean isApproved(ActiveConfiguration active, RulingEntry ruling) {
+        Configuration configuration = active.configuration();
+        return ruling.control() == active.index() && ruling.approvals().stream().filter(configuration::honours)
+                .map(Seal::node).distinct()
+                .filter(configuration.voters()::contains).count() >= Shards.majority(configuration.voters().size());
     }
 
     /** A control entry repeats the newest certificate, or has the next. So they leave no gap, and never overlap. */

@@ -12,6 +12,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -358,7 +359,8 @@ public final class Gate {
             if (before != null && !(entry.follows(before) && entry.term() == before.term())) {
                 return Rejection.BROKEN_CHAIN;
             }
-            if (entry.body() instanceof ControlEntry && batch.entries().size() > 1) {
+            if ((entry.body() instanceof ControlEntry || entry.body() instanceof RulingEntry)
+                    && batch.entries().size() > 1) {
                 return Rejection.MALFORMED;
             }
             before = entry.position();
@@ -371,12 +373,23 @@ public final class Gate {
             Rejection rejection = switch (entry.body()) {
                 case ControlEntry control -> checkControl(shard, entry.term(), control);
                 case EventsBody _,TenantStub _ -> Claim.check(entry, membership, ledTerm);
+                case RulingEntry ruling -> checkApprovals(shard, entry.term(), ruling);
             };
             if (rejection != null) {
                 return rejection;
             }
         }
         return null;
+    }
+
+    /** The replica checks that they are a majority's, and were given for this place in its log. */
+    private @Nullable Rejection checkApprovals(int shard, long term, RulingEntry entry) {
+        Hash statement = RulingEntry.statement(membership.cluster(), shard, term, entry.control(), entry.ruling());
+        Rejection rejection = shard == Shards.DIRECTORY ? Rejection.MALFORMED : null;
+        for (int i = 0; rejection == null && i < entry.approvals().size(); i++) {
+            rejection = proofs.check(entry.approvals().get(i), statement);
+        }
+        return rejection;
     }
 
     private @Nullable Rejection checkControl(int shard, long term, ControlEntry controlEntry) {

@@ -55,6 +55,8 @@ public enum Domain {
     RECOVERY("hw4.recovery"),
     LOST_DISK("hw4.lost-disk"),
     SECTIONS("hw4.sections"),
+    RULING("hw4.ruling"),
+    APPROVAL("hw4.approval"),
     CHECKED("hw1.checked");
     // @formatter:on
 

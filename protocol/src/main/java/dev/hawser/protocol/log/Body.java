@@ -7,7 +7,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 
 /** What an entry holds: a tenant's events, or a statement about the shard itself. */
-public sealed interface Body permits EventsBody, TenantStub, ControlEntry {
+public sealed interface Body permits EventsBody, TenantStub, RulingEntry, ControlEntry {
     Hash digest();
 
     /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
@@ -45,6 +45,8 @@ public sealed interface Body permits EventsBody, TenantStub, ControlEntry {
         int kind = in.u8();
         if (ControlEntry.isKind(kind)) {
             return ControlEntry.read(kind, in);
+        } else if (Ruling.isKind(kind)) {
+            return RulingEntry.read(kind, in);
         }
         BodyLayout layout = new BodyLayout();
         layout.read(kind, in);

@@ -7,6 +7,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded entry, hashed where it lies, for a reader who wants only its events. It has the position that
@@ -18,6 +19,7 @@ public final class EntryView {
     private final LogPosition position;
     private final String tenant;
     private final String[] streams;
+    private final @Nullable RulingEntry ruling;
 
     /** Throws {@link dev.hawser.wire.MalformedException} unless the first {@code length} bytes begin with an entry. */
     public EntryView(Hash cluster, byte[] bytes, int length) {
@@ -29,7 +31,11 @@ public final class EntryView {
         Hash previous = Hash.read(in);
         int kind = in.u8();
         Hash digest;
-        if (ControlEntry.isKind(kind)) {
+        ruling = Ruling.isKind(kind) ? RulingEntry.read(kind, in) : null;
+        if (ruling != null) {
+            digest = ruling.digest();
+            tenant = ruling.ruling().tenant();
+        } else if (ControlEntry.isKind(kind)) {
             digest = ControlEntry.read(kind, in).digest();
             tenant = "";
         } else {
@@ -39,7 +45,7 @@ public final class EntryView {
         }
         streams = new String[layout.sections()];
         Arrays.setAll(streams, section -> layout.stream(bytes, section));
-        position = new Header(shard, term, index, previous, Header.ownerTag(layout.tenantId(), index), digest)
+        position = new Header(shard, term, index, previous, Header.ownerTag(tenantId(), index), digest)
                 .position(cluster);
     }
 
@@ -48,7 +54,12 @@ public final class EntryView {
     }
 
     public Id128 tenantId() {
-        return layout.tenantId();
+        return ruling == null ? layout.tenantId() : ruling.owner();
+    }
+
+    /** Null unless it is a removal or a hold, which has no sections. */
+    public @Nullable RulingEntry ruling() {
+        return ruling;
     }
 
     public String tenant() {

@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.TenantStub;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
@@ -36,6 +37,7 @@ public final class Words {
                             + (section.hasStubs() ? "removed" : ids(section.unsequenced().events())))
                     .collect(Collectors.joining(" and "));
             case TenantStub _ -> "removed";
+            case RulingEntry ruling -> ruling.ruling().toString();
             case ControlEntry controlEntry ->
                 of(controlEntry.configuration()) + " directory " + controlEntry.directoryVersion();
         };
