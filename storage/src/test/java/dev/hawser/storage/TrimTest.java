@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -377,7 +378,7 @@ class TrimTest {
         List<SealedBatch> log = logs.get(shard);
         SealedBatch last = log.get(end - 1);
         Base base = new Base(shard, Hash.ZERO, 0, 0, last.end(), last.signedHead(), log.getFirst().first(),
-                Base.Totals.NONE, List.of(), List.of(), null);
+                Base.Totals.NONE, List.of(), List.of(), null, Rulings.NONE);
         return new StoredBase(
                 new ArchiveCertificate(new ArchiveStatement(shard, 0, Hash.ZERO, last.end(), base.digest()), List.of()),
                 base, log.get(through - 1).end());

@@ -16,6 +16,7 @@ import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.archive.TenantLayout;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
 import java.util.Objects;
@@ -133,7 +134,7 @@ public final class BaseBuilder {
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,
                         rows.timeMillis),
-                updated.tables(), headTables, layout);
+                updated.tables(), headTables, layout, previous == null ? Rulings.NONE : previous.rulings());
         byte[] encoded = base.toBytes();
         pages.settle(objects.baseName(Base.digest(encoded)), encoded, encoded.length);
         return base;

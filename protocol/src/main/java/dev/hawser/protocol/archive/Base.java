@@ -7,6 +7,7 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
@@ -29,10 +30,11 @@ import org.jspecify.annotations.Nullable;
  * @param index where each entry, stream version and event id is; the oldest table first
  * @param heads each stream's version and greatest id, likewise. Replicas keep these on their own disks.
  * @param layout null if its volume is in log order, as before level 4
+ * @param rulings what the removals and holds through {@code end} add up to
  */
 public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogPosition end, SignedHead tip,
         Entry control,
-        Totals totals, List<Table> index, List<Table> heads, @Nullable TenantLayout layout) {
+        Totals totals, List<Table> index, List<Table> heads, @Nullable TenantLayout layout, Rulings rulings) {
     private static final int LOG_ORDER_FORMAT = 1;
     private static final int FORMAT = 2;
 
@@ -90,7 +92,7 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         BiConsumer<Table, WireWriter> writeTable = (table, to) -> table.write(to, isByTenant());
         out.number(totals.volumes).number(totals.events).number(totals.bytes).number(totals.timeMillis)
                 .list(index, writeTable).list(heads, writeTable);
-        return layout == null ? out : layout.write(out);
+        return layout == null ? out : rulings.write(layout.write(out));
     }
 
     public static Base read(Hash cluster, WireReader in) {
@@ -105,6 +107,6 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         return new Base(shard, previous, attempt, volumeBytes, tip.header().position(cluster), tip,
                 Entry.read(cluster, in), new Totals(in.number(), in.number(), in.number(), in.number()),
                 in.list(Integer.MAX_VALUE, readTable), in.list(Integer.MAX_VALUE, readTable),
-                format == FORMAT ? TenantLayout.read(in) : null);
+                format == FORMAT ? TenantLayout.read(in) : null, format == FORMAT ? Rulings.read(in) : Rulings.NONE);
     }
 }

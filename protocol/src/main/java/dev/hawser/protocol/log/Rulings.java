@@ -50,7 +50,7 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
     public boolean reflects(Ruling ruling) {
         for (Standing old : of(ruling.tenantId())) {
             if (isAbout(old.ruling, ruling)) {
-                return old.ruling instanceof Removal done && ruling instanceof Removal wanted
+                return (old.ruling instanceof Removal done && ruling instanceof Removal wanted)
                         ? done.through() >= wanted.through()
                         : !isRelease(ruling);
             }

@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -211,6 +212,11 @@ public final class WatchedStore implements Store {
             unflushed.add(() -> shadow.synced = shadow.cuts == cuts ? length : shadow.synced);
         }
         store.rebase(base);
+    }
+
+    @Override
+    public Rulings rulings(int shard) {
+        return store.rulings(shard);
     }
 
     @Override

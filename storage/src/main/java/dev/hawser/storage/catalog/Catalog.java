@@ -42,9 +42,10 @@ public final class Catalog {
         }
 
         /** {@code earlier} says that a release before streams' names and trimming wrote it. */
-        static Image read(WireReader in, boolean earlier, Function<WireReader, BatchSummary> batches) {
+        static Image read(WireReader in, boolean earlier, boolean hasRulings,
+                Function<WireReader, BatchSummary> batches) {
             return new Image(in.number(), in.smallNumber(),
-                    in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier, batches)),
+                    in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier, hasRulings, batches)),
                     in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in, earlier));
         }
     }

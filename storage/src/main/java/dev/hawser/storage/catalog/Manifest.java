@@ -24,7 +24,7 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
         Backlog backlog) {
     public static final String FILE = "snapshot";
     /** Of the snapshot and the index files. With one that is not here, they are rebuilt. */
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     private static final int FORMAT_WITHOUT_TENANTS = 4;
     private static final int FORMAT_WITHOUT_NAMES = 2;
 
@@ -57,7 +57,7 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
             return null;
         }
         return switch (in.u8()) {
-            case FORMAT -> new Manifest(Catalog.Image.read(in, false, BatchSummary::read),
+            case FORMAT -> new Manifest(Catalog.Image.read(in, false, true, BatchSummary::read),
                     in.list(Integer.MAX_VALUE, TableLayout::read),
                     readSegments(in), Backlog.read(in));
             case FORMAT_WITHOUT_TENANTS -> readOld(in, true, readBack);
@@ -67,7 +67,7 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
     }
 
     private static Manifest readOld(WireReader in, boolean withNames, UnaryOperator<BatchSummary> readBack) {
-        Catalog.Image catalog = Catalog.Image.read(in, !withNames,
+        Catalog.Image catalog = Catalog.Image.read(in, !withNames, false,
                 from -> BatchSummary.readOld(from, withNames, readBack));
         List<Backlog.Range> indexed = catalog.replicas().stream().map(replica -> new Backlog.Range(replica.shard(),
                 replica.incarnation(), replica.start().trimmed() + 1, replica.committed().index())).toList();

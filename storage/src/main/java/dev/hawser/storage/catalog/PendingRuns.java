@@ -1,5 +1,6 @@
 package dev.hawser.storage.catalog;
 
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Summaries;
 import java.util.Arrays;
@@ -135,7 +136,12 @@ public final class PendingRuns {
     }
 
     boolean isControl(int slot) {
-        return isFlat(slot) ? Summaries.events(words(slot), at(slot)) == 0 : batch(slot).isControl();
+        return isFlat(slot) ? Summaries.isControl(words(slot), at(slot)) : batch(slot).isControl();
+    }
+
+    @Nullable
+    Ruling ruling(int slot) {
+        return isFlat(slot) ? Summaries.ruling(words(slot), at(slot)) : batch(slot).ruling();
     }
 
     long firstIndex(int slot) {

@@ -5,6 +5,8 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
@@ -62,19 +64,21 @@ public final class StoredReplica extends TailSlots {
      */
     public record Image(int shard, int incarnation, LogPosition committed, long committedAt, long controlAt,
             long hardStateAt,
-            boolean lostData, List<Pending> tail, Start start) {
+            boolean lostData, List<Pending> tail, Start start, Rulings rulings) {
         void write(WireWriter out) {
             committed.write(Shards.write(shard, out).number(incarnation)).number(committedAt).number(controlAt)
                     .number(hardStateAt).bool(lostData).list(tail, Pending::write);
-            out.number(start.trimmed).number(start.address).number(start.baseAt);
+            rulings.write(out.number(start.trimmed).number(start.address).number(start.baseAt));
         }
 
-        static Image read(WireReader in, boolean earlier, Function<WireReader, BatchSummary> batches) {
+        static Image read(WireReader in, boolean earlier, boolean hasRulings,
+                Function<WireReader, BatchSummary> batches) {
             return new Image(Shards.read(in), in.smallNumber(), LogPosition.read(in), in.number(), in.number(),
                     in.number(), in.bool(),
                     in.list(Integer.MAX_VALUE,
                             from -> new Pending(batches.apply(from), from.smallNumber(), from.smallNumber())),
-                    earlier ? Start.ORIGIN : new Start(in.number(), in.number(), in.number()));
+                    earlier ? Start.ORIGIN : new Start(in.number(), in.number(), in.number()),
+                    hasRulings ? Rulings.read(in) : Rulings.NONE);
         }
     }
 
@@ -95,6 +99,9 @@ public final class StoredReplica extends TailSlots {
     private volatile Start start;
     /** Set before {@link #start}, so whoever misses an entry finds a base that covers it. Null during a replay. */
     private volatile @Nullable StoredBase base;
+    private volatile Rulings rulings;
+    /** What a replay that began past the first entry has found. It is added to the base's once that is known. */
+    private @Nullable List<Rulings.Standing> rulingsBeforeBase;
     /** The highest commit that the log records. */
     public long loggedCommit;
     public long commitAtLastTick;
@@ -111,6 +118,7 @@ public final class StoredReplica extends TailSlots {
         hardStateAt = image.hardStateAt;
         lostData = image.lostData;
         start = image.start;
+        rulings = image.rulings;
         for (Pending pending : image.tail) {
             addSlot(runs.hold(pending.batch));
             runs.claimed(lastSlot(), pending.firstSample, pending.endSample);
@@ -120,7 +128,7 @@ public final class StoredReplica extends TailSlots {
     static StoredReplica empty(Hash cluster, int shard, int incarnation, PendingRuns runs) {
         return new StoredReplica(
                 new Image(shard, incarnation, LogPosition.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
-                        false, List.of(), Start.ORIGIN),
+                        false, List.of(), Start.ORIGIN, Rulings.NONE),
                 runs);
     }
 
@@ -154,6 +162,10 @@ public final class StoredReplica extends TailSlots {
         committedHashD = position.hash().d();
     }
 
+    public Rulings rulings() {
+        return rulings;
+    }
+
     public Start start() {
         return start;
     }
@@ -174,18 +186,28 @@ public final class StoredReplica extends TailSlots {
     /** Takes the base whose record is at this address. See {@link Store#rebase}. */
     public void rebase(StoredBase stored, long address, Index index) {
         if (committedIndex < stored.base().end().index()) {
+            rulings = stored.base().rulings();
             base = stored.trimmingAll();
             startAt(stored.base().end(), new Start(stored.base().end().index(), address, address));
         } else {
             Location first = locate(stored.trimmed().index() + 1, index);
             base = stored;
             start = new Start(stored.trimmed().index(), first == null ? address : first.address(), address);
+            if (rulingsBeforeBase != null) {
+                Rulings all = stored.base().rulings();
+                for (Rulings.Standing found : rulingsBeforeBase) {
+                    all = all.with(found.index(), found.ruling());
+                }
+                rulings = all;
+            }
         }
+        rulingsBeforeBase = null;
     }
 
     /** For a replay that knows of a base, and has yet to come to its record. */
     public void startAt(LogPosition trimmed) {
         startAt(trimmed, new Start(trimmed.index(), NOWHERE, NOWHERE));
+        rulingsBeforeBase = new ArrayList<>();
     }
 
     private synchronized void startAt(LogPosition position, Start next) {
@@ -356,6 +378,13 @@ public final class StoredReplica extends TailSlots {
         committedAt = Location.address(words, at);
         if (runs.isControl(slot)) {
             controlAt = committedAt;
+        }
+        Ruling ruling = runs.ruling(slot);
+        if (ruling != null) {
+            rulings = rulings.with(committedIndex, ruling);
+            if (rulingsBeforeBase != null) {
+                rulingsBeforeBase.add(new Rulings.Standing(committedIndex, ruling));
+            }
         }
         removeFirstSlot();
         runs.release(slot);

@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -172,6 +173,12 @@ public final class LogStore implements Store {
     @Override
     public void rebase(StoredBase base) {
         recordWriter.rebase(base);
+    }
+
+    @Override
+    public Rulings rulings(int shard) {
+        StoredReplica replica = catalog.replica(shard);
+        return replica == null ? Rulings.NONE : replica.rulings();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.storage.index;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the index will need of a run, kept until it commits: about 150 bytes an entry, and no payload.
@@ -98,7 +100,12 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
     }
 
     public boolean isControl() {
-        return !isSpilled() && events() == 0;
+        return !isSpilled() && Summaries.isControl(words, start(0));
+    }
+
+    /** Null unless the run is a removal or a hold, which is always alone. */
+    public @Nullable Ruling ruling() {
+        return isSpilled() ? null : Summaries.ruling(words, start(0));
     }
 
     int events() {

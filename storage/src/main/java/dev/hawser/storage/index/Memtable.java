@@ -1,5 +1,8 @@
 package dev.hawser.storage.index;
 
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 
@@ -66,7 +69,7 @@ public final class Memtable {
 
     boolean fits(int entries, int events, int nameRows) {
         return entries <= positions.room() && events <= ids.room() && entries <= tenants.room()
-                && nameRows <= names.room();
+                && nameRows <= names.room() && Math.max(entries, events) <= heads.room();
     }
 
     /** Takes one of some {@link Summaries}. Whoever sees a name can find its head, and whoever sees a head its position, versions and ids. */
@@ -80,6 +83,10 @@ public final class Memtable {
         for (int left = Summaries.sections(summary, at); left > 0; left--) {
             next = addSection(incarnation, place, summary, next);
         }
+        if (Summaries.ruling(summary, at) instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
+            Id128 key = UnsequencedAppend.streamKey(removal.tenantId(), removal.name());
+            addHead(keys.first(incarnation, key.high(), key.low()), key.low(), Removal.ERASED_VERSION, place);
+        }
         addTenantAndNames(incarnation, index, summary, at);
     }
 
@@ -92,13 +99,17 @@ public final class Memtable {
             addShort(ids, keys.id(incarnation, summary[key], summary[key + 1]), place);
             addShort(versions, keys.version(stream, ++version), place);
         }
+        addHead(stream, summary[at + 1], version, place);
+        return end;
+    }
+
+    private void addHead(long stream, long keyLow, long version, long place) {
         int to = heads.next();
         heads.words[to] = stream;
-        heads.words[to + 1] = summary[at + 1];
+        heads.words[to + 1] = keyLow;
         heads.words[to + 2] = version;
         heads.words[to + 3] = place;
         heads.publish();
-        return end;
     }
 
     private static void addShort(NewRows rows, long key, long place) {

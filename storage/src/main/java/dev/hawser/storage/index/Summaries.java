@@ -5,21 +5,30 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.RulingEntry;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the index needs of some entries, in one array and with no payload. Each entry's <em>summary</em> stands alone, so
  * it may be copied anywhere until {@link Index#add(int, long, long[], int)} takes it. One thread may use this again and again.
  *
  * <p>A summary is a {@link Location}, and the words named here. Then, for each section, come its stream's key, its first
- * version, the number of its events and their keys. Last come the {@link NameRows} of the streams that begin.
+ * version, the number of its events and their keys. Last come the {@link NameRows} of the streams that begin. A removal or hold has
+ * no sections, and its encoding follows instead.
  */
 public final class Summaries {
     static final int TENANT_LOW = Location.WORDS;
     /** The least and the greatest, and then the usage. */
     static final int TIMES = TENANT_LOW + 1;
+    /** In place of the usage. */
+    private static final int RULING_WORDS = TIMES + 2;
     private static final int COUNTS = TIMES + 3;
     static final int SECTIONS = COUNTS + 1;
     static final int SECTION_WORDS = 4;
@@ -80,6 +89,13 @@ public final class Summaries {
         int at = extend(SECTIONS);
         Arrays.fill(words, at, size, 0);
         new Location(entry.position(), entry.body().owner().high(), address, offset, length).write(words, at);
+        if (entry.body() instanceof RulingEntry body) {
+            byte[] encoded = body.ruling().write(new WireWriter()).toBytes();
+            int count = Math.ceilDiv(encoded.length, Long.BYTES);
+            int to = extend(count);
+            ByteBuffer.wrap(Arrays.copyOf(encoded, count * Long.BYTES)).asLongBuffer().get(words, to, count);
+            words[at + RULING_WORDS] = count;
+        }
         return at;
     }
 
@@ -113,7 +129,6 @@ public final class Summaries {
         return (int) words[at + COUNTS] & COUNT_MASK;
     }
 
-    /** 0 only for a control entry. */
     public static int events(long[] words, int at) {
         return (int) (words[at + COUNTS] >>> COUNT_BITS) & COUNT_MASK;
     }
@@ -122,9 +137,29 @@ public final class Summaries {
         return (int) (words[at + COUNTS] >>> (2 * COUNT_BITS));
     }
 
+    /** Whether it is the cluster's own entry. */
+    public static boolean isControl(long[] words, int at) {
+        return events(words, at) == 0 && rulingWords(words, at) == 0 && Location.read(words, at, 0).owner() == 0;
+    }
+
+    /** Null unless the entry is a removal or a hold. */
+    public static @Nullable Ruling ruling(long[] words, int at) {
+        int count = rulingWords(words, at);
+        if (count == 0) {
+            return null;
+        }
+        ByteBuffer encoded = ByteBuffer.allocate(count * Long.BYTES);
+        encoded.asLongBuffer().put(words, at + SECTIONS, count);
+        return WireReader.leading(encoded.array(), Ruling::read);
+    }
+
+    private static int rulingWords(long[] words, int at) {
+        return words[at + COUNTS] == 0 ? (int) words[at + RULING_WORDS] : 0;
+    }
+
     /** The words of the summary that starts there. */
     public static int length(long[] words, int at) {
         return SECTIONS + sections(words, at) * SECTION_WORDS + 2 * events(words, at)
-                + nameRows(words, at) * NameRows.WORDS;
+                + nameRows(words, at) * NameRows.WORDS + rulingWords(words, at);
     }
 }
