@@ -78,17 +78,11 @@ The index is derived from the log, so its rows are no part of this format. But a
 
 ## Removals
 
-```
-Body    = u8 7, Removal  |  u8 8, Hold
-Removal = tenantId id, scope u8 (stream, prefix or tenant), name string, through number, order bytes, clocks list<Seal>
-Hold    = tenantId id, hold id, prefix string, held bool, order bytes
-```
-
-Both are entries of the tenant's own shards, and have its owner tag, so other tenants' exports show only their headers. Because a hold is in the same
-log as a removal, the log's order says which came first, and no clock or directory version has to. `order` is the signed order, which every follower checks before it takes the entry.
+Removals and holds are entries of the tenant's own shards, and have its owner tag, so other tenants' exports show only their headers.
+[A majority approves each](removals.md) before it is proposed. That entry has the encoding.
 
 **Age is not read from an entry's time.** That is one leader's clock: a leader that believes it is 2001 would have its events expire at once. Nor may
-followers judge a removal by their own clocks, since no rule for committing rests on one. So the leader first gathers `clocks`: a majority's seals on "by my
+followers judge a removal by their own clocks, since no rule for committing rests on one. So the leader first gathers approvals: a majority's seals on "by my
 clock and my own records, this position was committed longer ago than this policy's age". Followers check only the seals. A member's own records are a
 `CLOCK` record in its log, about once a second while it writes, and a time in each base, which a member cosigns only if it is not behind its own clock.
 Entries from before level 4 have neither. For those the order that sets the policy accepts the entries' times, and the command shows what that would remove.
