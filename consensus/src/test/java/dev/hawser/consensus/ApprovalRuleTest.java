@@ -21,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class ApprovalRuleTest {
     private static final SigningKey KEY = SigningKey.generate(new SplittableRandom(1));

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.Rulings;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RulingsTest {
     private static final Id128 TENANT = new Id128(1, 2);
