@@ -137,7 +137,7 @@ public final class StoredReplica extends TailSlots {
                 ? List.of()
                 : IntStream.range(0, tailRuns()).map(this::slot).mapToObj(runs::pending).toList();
         return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, pending,
-                start);
+                start, rulings);
     }
 
     public synchronized LogPosition committed() {
