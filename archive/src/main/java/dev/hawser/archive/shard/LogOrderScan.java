@@ -121,6 +121,7 @@ final class LogOrderScan {
         VersionRow place = follow(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
                 block.previous(entry), block.tenantId(entry));
         block.lay(entry, layout);
+        VolumeRows.requireWhole(layout.hasStubs());
         for (int section = 0; section < block.sections(entry); section++) {
             long[] words = new long[2 * block.events(entry, section)];
             block.copyEventKeys(entry, section, words, 0);
@@ -135,6 +136,7 @@ final class LogOrderScan {
     }
 
     private void add(Entry entry) {
+        VolumeRows.requireWhole(entry.body().hasStubs());
         VersionRow place = follow(entry.position(), entry.header().previous(), entry.body().owner());
         for (EventBatch batch : entry.body().sections()) {
             UnsequencedAppend append = batch.unsequenced();

@@ -171,6 +171,7 @@ final class TenantScan {
                         && Hash.read(in).equals(header.previous()) && link.page() == id.number(),
                 "an entry is not where its chain says");
         layout.read(in.u8(), in);
+        VolumeRows.requireWhole(layout.hasStubs());
         WireReader.require(!in.hasMore() && layout.tenantId().equals(link.owner())
                 && layout.digest(page.array()).equals(header.bodyDigest()), "an entry is not that of its chain");
         return link;

@@ -51,6 +51,11 @@ final class VolumeRows {
         end = position;
     }
 
+    /** A stub has its entry's hash, so nothing else would keep members from trimming events that the volume lacks. */
+    static void requireWhole(boolean hasStubs) {
+        WireReader.require(!hasStubs, "it withholds an entry's events");
+    }
+
     /** Of the entry that was last followed. */
     void endStretch(SignedHead head) {
         WireReader.require(verifies.test(head.seal(), end.hash()), "a seal in it does not verify");
