@@ -2,6 +2,7 @@ package dev.hawser.stores;
 
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import dev.hawser.files.OwnerOnly;
@@ -37,13 +38,14 @@ import java.util.concurrent.TimeUnit;
  * Objects as files in a folder, which is usually a shared mount. The folder holds a marker, so that the empty folder
  * under a lost mount is taken neither for an empty archive nor for a place to write.
  */
-public final class FolderStore implements ObjectStore {
+public final class FolderStore implements ObjectStore, Shredder {
     public static final String MARKER = "hawser-archive";
     private static final byte[] MARKER_TEXT = """
             This folder is a Hawser archive. It may hold the only copy of old events: change nothing in it.
             """.getBytes(StandardCharsets.UTF_8);
     /** Listings leave out names that begin so: uploads under way, and a file server's own folders. */
     private static final String HIDDEN = ".";
+    private static final String PARTIAL = ".partial";
     private static final int COPY_BYTES = 1 << 18;
     /** Each item of a listing may take a round trip to a file server, and most callers want only the first few. */
     private static final int FEWEST_ITEMS = 100;
@@ -89,7 +91,7 @@ public final class FolderStore implements ObjectStore {
         Path folder = file.resolveSibling(".").normalize();
         if (!Files.exists(file)) {
             createFolders(folder);
-            Path partial = folder.resolve(HIDDEN + UUID.randomUUID() + ".partial");
+            Path partial = folder.resolve(HIDDEN + UUID.randomUUID() + PARTIAL);
             try {
                 copy(content, partial);
                 handOver(partial);
@@ -250,6 +252,39 @@ public final class FolderStore implements ObjectStore {
             }
         }
         return names;
+    }
+
+    @Override
+    public List<Shredder.Copy> copies(String folder) {
+        List<Shredder.Copy> copies = new ArrayList<>();
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(path(folder))) {
+            children.forEach(
+                    child -> copies.add(new Shredder.Copy(folder + child.getFileName(), "", child.toFile().length())));
+        } catch (NoSuchFileException e) {
+            // Nothing has been written there, or the mount is lost.
+        } catch (IOException e) {
+            throw failure("list", e);
+        } catch (DirectoryIteratorException e) {
+            throw failure("list", Objects.requireNonNull(e.getCause()));
+        }
+        requireMounted();
+        return copies;
+    }
+
+    @Override
+    public boolean isUnfinished(Shredder.Copy copy) {
+        return copy.name().startsWith(HIDDEN, copy.name().lastIndexOf('/') + 1) && copy.name().endsWith(PARTIAL);
+    }
+
+    @Override
+    public void delete(Shredder.Copy copy) {
+        try {
+            Files.deleteIfExists(path(copy.name()));
+            Syncs.sync(path(copy.name() + "/.."));
+        } catch (IOException e) {
+            throw failure("delete " + copy.name() + " from", e);
+        }
+        requireMounted();
     }
 
     private Path path(String name) {

@@ -38,7 +38,7 @@ record S3Reply(String root, Map<String, String> fields, List<Map<String, String>
         xml.nextTag();
         S3Reply reply = new S3Reply(xml.getLocalName(), new HashMap<>(), new ArrayList<>());
         while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
-            if (xml.getLocalName().equals("Contents")) {
+            if (xml.getLocalName().equals("Contents") || xml.getLocalName().equals("Version")) {
                 reply.contents.add(new HashMap<>());
                 while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
                     reply.contents.getLast().put(xml.getLocalName(), text(xml));

@@ -2,6 +2,7 @@ package dev.hawser.stores;
 
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import java.io.FilterInputStream;
@@ -14,16 +15,19 @@ import java.net.UnknownHostException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** Objects under a prefix of an S3 bucket. It speaks to the endpoint that it is given, and to no other host. */
-public final class S3Store implements ObjectStore {
+public final class S3Store implements ObjectStore, Shredder {
     /** S3 may answer with no key and a token for more, as when it passes over deleted keys. */
     private static final int MAX_EMPTY_PAGES = 1000;
 
@@ -183,9 +187,13 @@ public final class S3Store implements ObjectStore {
         if (!token.isEmpty()) {
             list.putRawQueryParameter("continuation-token", token);
         }
+        return listing(list, "ListBucket");
+    }
+
+    private S3Reply listing(SdkHttpRequest.Builder list, String root) throws IOException {
         try (InputStream in = new Body(endpoint.send(list, null))) {
             S3Reply page = S3Reply.read(in);
-            if (!page.root().startsWith("ListBucket")) {
+            if (!page.root().startsWith(root)) {
                 throw new IOException("its reply is not a listing");
             }
             return page;
@@ -199,6 +207,51 @@ public final class S3Store implements ObjectStore {
                 .map(each -> new Item(key(each).substring(prefix.length()),
                         Long.parseLong(each.getOrDefault("Size", "0"))))
                 .toList();
+    }
+
+    @Override
+    public List<Shredder.Copy> copies(String folder) {
+        SdkHttpRequest.Builder list = SdkHttpRequest.builder().method(SdkHttpMethod.GET).encodedPath("/" + bucket)
+                .putRawQueryParameter("versions", "").putRawQueryParameter("prefix", prefix + folder);
+        List<Shredder.Copy> copies = new ArrayList<>();
+        Set<List<String>> markers = new HashSet<>();
+        try {
+            while (true) {
+                S3Reply page = listing(list, "ListVersions");
+                page.contents().stream().filter(each -> key(each).startsWith(prefix + folder))
+                        .forEach(each -> copies.add(new Shredder.Copy(key(each).substring(prefix.length()),
+                                each.getOrDefault("VersionId", ""), Long.parseLong(each.getOrDefault("Size", "0")))));
+                if (!page.field("IsTruncated").equals("true")) {
+                    return copies;
+                }
+                String key = page.field("NextKeyMarker");
+                String version = page.field("NextVersionIdMarker");
+                if (!markers.add(List.of(key, version))) {
+                    throw StoreException.wrong("folder " + folder, "its listing does not end");
+                }
+                withAny(list.putRawQueryParameter("key-marker", key), "version-id-marker", version);
+            }
+        } catch (IOException | NumberFormatException e) {
+            throw failure("list the versions in", folder, e);
+        }
+    }
+
+    @Override
+    public void delete(Shredder.Copy copy) {
+        try {
+            new Body(endpoint.send(withAny(request(SdkHttpMethod.DELETE, copy.name()), "versionId", copy.version()),
+                    null)).close();
+        } catch (IOException e) {
+            if (!(e instanceof S3Endpoint.Refusal refusal && refusal.code.matches("NoSuch(Key|Version)"))) {
+                throw failure("delete " + copy.name() + " from", copy.name(), e);
+            }
+        }
+    }
+
+    private static SdkHttpRequest.Builder withAny(SdkHttpRequest.Builder request, String parameter, String value) {
+        return value.isEmpty()
+                ? request.removeQueryParameter(parameter)
+                : request.putRawQueryParameter(parameter, value);
     }
 
     private static String key(Map<String, String> listed) {

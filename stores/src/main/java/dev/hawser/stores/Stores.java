@@ -1,6 +1,7 @@
 package dev.hawser.stores;
 
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.Shredder;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import java.net.URI;
@@ -83,10 +84,16 @@ public final class Stores {
     }
 
     private static GuardedStore guarded(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
-        return new GuardedStore(unguarded(location, cluster.toString().substring(0, 16) + "/", keys), PATIENCE);
+        return new GuardedStore(unguarded(location, cluster, keys), PATIENCE);
     }
 
-    private static ObjectStore unguarded(ArchiveLocation location, String own, Supplier<S3Keys> keys) {
+    /** Deletes from the same part. */
+    public static Shredder shredder(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
+        return (Shredder) unguarded(location, cluster, keys);
+    }
+
+    private static ObjectStore unguarded(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
+        String own = cluster.toString().substring(0, 16) + "/";
         if (!location.isS3()) {
             return new FolderStore(Path.of(location.url()), own);
         }

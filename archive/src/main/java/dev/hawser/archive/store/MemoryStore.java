@@ -9,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A store that never fails, for the simulator and for tests. */
-public final class MemoryStore implements ObjectStore {
+public final class MemoryStore implements ObjectStore, Shredder {
     private static final int PAGE_ITEMS = 1000;
 
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
@@ -57,5 +57,15 @@ public final class MemoryStore implements ObjectStore {
         return objects.tailMap(after.compareTo(folder) > 0 ? after : folder, false).entrySet().stream()
                 .takeWhile(each -> each.getKey().startsWith(folder)).limit(PAGE_ITEMS)
                 .map(each -> new Item(each.getKey(), each.getValue().length)).toList();
+    }
+
+    @Override
+    public List<Shredder.Copy> copies(String folder) {
+        return stream(folder, "").map(item -> new Shredder.Copy(item.name(), "", item.size())).toList();
+    }
+
+    @Override
+    public void delete(Shredder.Copy copy) {
+        objects.remove(copy.name());
     }
 }
