@@ -27,11 +27,11 @@ export function verifyExport(firstLine, read, root) {
     claims.forEach((claim, i) => grounds.requireEnds(claim, head.challenge, head.ends[i]));
   }
 
-  let events = 0;
-  claims.forEach((claim, i) => (events += verifyShard(read, grounds, claim, head.ends?.[i] ?? [])));
+  const counts = { events: 0, removedEvents: 0 };
+  claims.forEach((claim, i) => verifyShard(read, grounds, claim, head.ends?.[i] ?? [], counts));
   require(read(1).length === 0, "there is more after the last checkpoint's entry");
   const asOf = head.ends?.flat().map((end) => end.timeMillis).reduce((a, b) => (a < b ? a : b));
-  return { tenant, events, claims, challenge: head.challenge, asOf };
+  return { tenant, ...counts, claims, challenge: head.challenge, asOf };
 }
 
 function part(read, what) {
@@ -44,8 +44,8 @@ function part(read, what) {
   return bytes;
 }
 
-/** Follows one shard's chain up to its claim, and returns how many of the tenant's events it holds. */
-function verifyShard(read, grounds, claim, ends) {
+/** Follows one shard's chain up to its claim, and adds the tenant's events in it to `counts`. */
+function verifyShard(read, grounds, claim, ends, counts) {
   const { tenant, tenantId } = grounds.attestation;
   const signed = [claim, ...ends].map(({ position }) => position);
   const at = (index) => `shard ${claim.shard}, entry ${index}`;
@@ -54,29 +54,51 @@ function verifyShard(read, grounds, claim, ends) {
     `${at(index)}: altered, or the end of a rewritten chain`);
 
   let last = { term: 0n, index: 0n, hash: grounds.origin(claim.shard) };
-  let events = 0;
+  const missing = { keyed: new Map(), bare: new Map() };
   requireAsSigned(last);
   while (last.index < claim.position.index) {
     for (const item of Reader.whole(part(read, at(last.index + 1n)), readPage)) {
-      const { term, index, batches } = item;
+      const { term, index, batches, ruling } = item;
       require(item.shard === claim.shard && index === last.index + 1n && index <= claim.position.index,
         `${at(last.index + 1n)}: missing or out of order`);
       require(item.previous.equals(last.hash), `${at(last.index || 1n)}: altered`);
       const ownerTag = H('hw1.owner', tenantId, number(index));
       if (batches) {
         require(batches[0].tenantId.equals(tenantId) && batches[0].tenant === tenant, `${at(index)}: it is not this tenant's`);
-        for (const batch of batches) events += batch.events.length;
+        for (const { stream, stub, events } of batches) {
+          counts[stub ? 'removedEvents' : 'events'] += events.length;
+          if (stub) missing[stub.keyed ? 'keyed' : 'bare'].set(stream, index);
+        }
+      } else if (ruling) {
+        require(ruling.tenantId.equals(tenantId), `${at(index)}: it is not this tenant's`);
+        if (ruling.removal) cover(missing, ruling.removal);
       } else {
         require(!item.ownerTag.equals(ownerTag), `${at(index)}: it is this tenant's, and its events are withheld`);
       }
-      const header = batches ? { ...item, ownerTag, bodyDigest: entryDigest(item) } : item;
+      const header = batches || ruling ? { ...item, ownerTag, bodyDigest: entryDigest(item) } : item;
       last = { term, index, hash: grounds.entryHash(header) };
       requireAsSigned(last);
     }
   }
-  return events;
+  const [withheld] = [...missing.keyed.values(), ...missing.bare.values()].sort((a, b) => Number(a - b));
+  require(withheld === undefined, `${at(withheld)}: its events are withheld, and no removal covers them`);
 }
 
-const digestOf = (batch) => bodyDigest(batch, batch.events.map(({ encoded }) => eventDigest(batch, encoded)));
-const entryDigest = ({ atomic, batches }) =>
-  (batches.length === 1 ? digestOf(batches[0]) : sectionsDigest(atomic, batches.map(digestOf)));
+/** `missing` has, for each stream, the last entry with a stub that no removal has covered. */
+function cover(missing, { scope, name, through }) {
+  if (scope === 'stream') {
+    missing.keyed.delete(name);
+    missing.bare.delete(name);
+  } else if (scope === 'prefix') {
+    for (const [stream, index] of missing.keyed) {
+      if (stream.startsWith(name) && !stream.startsWith('$hawser/') && index <= through) missing.keyed.delete(stream);
+    }
+  }
+}
+
+const digestOf = (batch) => bodyDigest(batch, batch.events.map(({ digest, encoded }) => digest ?? eventDigest(batch, encoded)));
+
+function entryDigest({ atomic, batches, ruling }) {
+  if (ruling) return H('hw4.ruling', Buffer.of(ruling.kind), ruling.encoded);
+  return batches.length === 1 ? digestOf(batches[0]) : sectionsDigest(atomic, batches.map(digestOf));
+}

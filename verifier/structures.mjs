@@ -95,10 +95,18 @@ function event(r) {
   return fields;
 }
 
+/** What stands for the events of a batch that lists none. */
+function stub(r) {
+  const [count, dataBytes, keyed] = [r.number(), r.number(), r.bool()];
+  require(count <= MAX_EVENTS, 'a stub has too many events');
+  return { stub: { dataBytes, keyed }, events: r.repeat(count, () => ({ key: keyed && id(r), digest: hash(r) })) };
+}
+
 /** A batch from its stream on. `names` has what comes before. */
 function batch(r, names) {
   const old = names.format === 1;
   const rest = { stream: r.string(), ...(old && { salt: id(r) }), events: r.list(() => r.withEncoding(old ? event1 : event), MAX_EVENTS) };
+  if (rest.events.length === 0) Object.assign(rest, stub(r));
   require(names.firstVersion >= 1n && rest.events.length >= 1, 'a batch has no events, or no first version');
   return { ...names, ...rest };
 }
@@ -114,11 +122,26 @@ function sections(r) {
   return { atomic, batches };
 }
 
+function removal(r) {
+  const scope = ['stream', 'prefix', 'tenant'][r.u8()];
+  require(scope, 'a removal has an unknown scope');
+  return { scope, name: scope === 'tenant' ? '' : r.string(), through: scope === 'prefix' && r.number(), orderedBy: r.string() };
+}
+
+const hold = (r) => ({ id: id(r), prefix: r.string(), held: r.bool() });
+
+/** The Body of a removal or a hold, after its kind. */
+const ruling = (r, kind) => ({
+  kind, tenantId: id(r), tenant: r.string(), ...(kind === 7 ? { removal: removal(r) } : { hold: hold(r) }),
+  timeMillis: r.number(), control: r.number(), approvals: r.list(seal, MAX_MEMBERS),
+});
+
 /** An export holds no control entry in full. */
 function entry(r) {
   const start = { shard: r.shard(), term: r.number(), index: r.number(), previous: hash(r) };
   const kind = r.u8();
   if (kind === 6) return { ...start, ...sections(r) };
+  if (kind === 7 || kind === 8) return { ...start, ruling: r.withEncoding(() => ruling(r, kind)) };
   const format = { 0: 1, 2: 2 }[kind];
   require(format, 'an entry that is given in full holds no batch');
   return { ...start, batches: [batch(r, { format, firstVersion: r.number(), ...timeAndTenant(r) })] };

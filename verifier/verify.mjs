@@ -25,12 +25,13 @@ function describeReceipt({ id, version, tenant, stream, index, shard }) {
   return `event ${quoted(id)} is version ${version} of ${quoted(`${tenant}/${stream}`)}, entry ${index} of shard ${shard}`;
 }
 
-function describeExport({ tenant, events, claims, challenge, asOf }) {
+function describeExport({ tenant, events, removedEvents, claims, challenge, asOf }) {
   const through = `through ${claims.map(({ shard, position }) => `entry ${position.index} of shard ${shard}`).join(', ')}`;
   return challenge === undefined
     ? `${events} events of ${quoted(tenant)}, unaltered, ${through}; format 1 cannot show that no shard ends early`
     : `all ${events} events of ${quoted(tenant)}, with none altered or missing, as of ${new Date(Number(asOf)).toJSON()}, `
-      + `when the cluster saw the challenge ${quoted(challenge)}; ${through}`;
+      + `when the cluster saw the challenge ${quoted(challenge)}; ${through}`
+      + (removedEvents ? `; committed removals account for ${removedEvents} more, erased or expired` : '');
 }
 
 function finding(file, root, challenge) {

@@ -9,6 +9,8 @@ export type ErrorCode =
   | 'version_conflict'
   | 'id_conflict'
   | 'lost_in_restore'
+  | 'erased'
+  | 'held'
   | 'skipped'
   | 'too_large'
   | 'overloaded'
@@ -60,6 +62,19 @@ export class VersionConflictError extends HawserError {
     readonly conflicts: { stream: string; currentVersion: number }[] = [],
   ) {
     super('version_conflict', message);
+  }
+}
+
+/** The stream is erased, its tenant is deleted, or the events asked for have expired. */
+export class ErasedError extends HawserError {
+  override name = 'ErasedError';
+
+  constructor(
+    message: string,
+    /** The stream's oldest kept version, if only earlier ones have expired. */
+    readonly firstKept: number | undefined,
+  ) {
+    super('erased', message);
   }
 }
 

@@ -36,8 +36,18 @@ export interface FeedPlace {
   acceptLoss?: boolean;
 }
 
+/** Events that were removed before the reader came to them. */
+export interface Gap {
+  tenant: string;
+  /** Null if they may be of several streams. */
+  stream: string | null;
+  reason: 'expired' | 'erased' | 'deleted';
+}
+
 export interface Batch<E extends EventShape = EventShape> {
   events: StoredEvent<E>[];
+  /** Present only if the feed has passed over removed events. */
+  gaps?: Gap[];
   /** The place after these events. */
   cursor: string;
 }
@@ -76,7 +86,7 @@ function typesOf(filter: FeedFilter): string[] | undefined {
   });
 }
 
-/** The committed events of a stream, a tenant or all tenants. Each stream's come in order, with no gap or repeat. */
+/** The committed events of a stream, a tenant or all tenants. Each stream's come in order, with no repeat and no silent gap. */
 export class Feed<E extends EventShape = EventShape> {
   readonly #cluster: Cluster;
   readonly #path: string;
@@ -95,7 +105,7 @@ export class Feed<E extends EventShape = EventShape> {
     return this.#page(options, options.limit);
   }
 
-  /** Follows the feed until it is stopped, through any outage. No batch is empty. */
+  /** Follows the feed until it is stopped, through any outage. Each batch has an event or a gap. */
   async *follow(options: FeedPlace & LoopOptions = {}): AsyncGenerator<Batch<E>, void> {
     only(options, 'cursor', 'start', 'acceptLoss', 'signal', 'onTrouble');
     const stopped = () => options.signal?.aborted === true;
@@ -103,10 +113,13 @@ export class Feed<E extends EventShape = EventShape> {
     // Pages carry a backlog with less work, and fix where "the end" is. A stream goes on past a shard that is down.
     for (let paging = true; !stopped(); paging = !paging || !place.cursor) {
       try {
-        for await (const { events, cursor } of paging ? this.#pages(place, options) : this.#stream(place, options)) {
+        for await (const { events, gaps, cursor } of paging
+          ? this.#pages(place, options)
+          : this.#stream(place, options)) {
           if (stopped()) return;
           place = { cursor };
-          if (events.length > 0) yield { events, cursor };
+          if (gaps?.length) yield { events, gaps, cursor };
+          else if (events.length > 0) yield { events, cursor };
         }
       } catch (error) {
         if (!stopped()) await waitOut(error, options);
@@ -152,7 +165,7 @@ export class Feed<E extends EventShape = EventShape> {
       const problem = messages.at(-1)?.event === 'problem' ? messages.pop() : undefined;
       const end = messages.findLastIndex(this.#mayEndBatch.bind(this));
       const cursor = messages[end]?.id;
-      if (cursor) yield { events: await this.#events(messages.splice(0, end + 1)), cursor };
+      if (cursor) yield await this.#batch(messages.splice(0, end + 1), cursor);
       if (problem) throw parseProblem(problem.data) ?? new HawserError('unavailable', problem.data);
       for (const comment of comments.splice(0)) {
         if (comment.startsWith('reconnect: ')) {
@@ -175,24 +188,32 @@ export class Feed<E extends EventShape = EventShape> {
     return decodeEvent(new Scanner(data)).endsAppend === true;
   }
 
-  async #events(messages: EventSourceMessage[]): Promise<StoredEvent<E>[]> {
-    const events = messages
-      .filter((message) => !message.event)
-      .flatMap(({ data }) =>
-        this.#path === '/v1/feed' ? decodePage<Batch<E>>(data).events : [decodeEvent<E>(new Scanner(data))],
-      );
+  #decode({ event, data }: EventSourceMessage): Omit<Batch<E>, 'cursor'> {
+    if (event) return { events: [], gaps: event === 'gap' ? [JSON.parse(data) as Gap] : [] };
+    return this.#path === '/v1/feed' ? decodePage<Batch<E>>(data) : { events: [decodeEvent<E>(new Scanner(data))] };
+  }
+
+  async #batch(messages: EventSourceMessage[], cursor: string): Promise<Batch<E>> {
+    const parts = messages.map(this.#decode.bind(this));
+    const events = parts.flatMap((part) => part.events);
     const multiline = events.filter((event) =>
       [event.dataJson, event.metadataJson].some((json) => json?.includes('\n')),
     );
     await Promise.all(multiline.map(this.#restoreLineEnds.bind(this)));
-    return events;
+    return { events, gaps: parts.flatMap((part) => part.gaps ?? []), cursor };
   }
 
   /** Server-sent events cannot carry a carriage return, so the exact text of such an event takes a read. */
   async #restoreLineEnds(event: StoredEvent<E>): Promise<void> {
     const { tenant, stream, version } = event;
     const path = `${streamPath(tenant, stream)}/events${query({ from: version, limit: 1 })}`;
-    const [exact] = decodePage<Batch>(await this.#cluster.text({ method: 'GET', path }), tenant, stream).events;
+    const body = await this.#cluster.text({ method: 'GET', path }).catch((error: unknown) => {
+      // Read again, the feed has a gap in its place.
+      throw error instanceof HawserError && error.code === 'erased'
+        ? new HawserError('unavailable', error.message)
+        : error;
+    });
+    const [exact] = decodePage<Batch>(body, tenant, stream).events;
     if (exact?.id !== event.id) throw new HawserError('unavailable', 'the log changed while it was being read');
     Object.assign(event, exact, { endsAppend: event.endsAppend });
   }

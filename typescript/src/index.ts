@@ -1,8 +1,8 @@
 export type { Appended } from './batches.js';
 export { connect, type Hawser } from './client.js';
-export { HawserError, OutcomeUnknownError, VersionConflictError, type ErrorCode } from './errors.js';
+export { ErasedError, HawserError, OutcomeUnknownError, VersionConflictError, type ErrorCode } from './errors.js';
 export type { EventShape, NewEvent, StoredEvent } from './events.js';
-export type { Batch, Feed, FeedFilter, FeedPage, FeedPlace } from './feed.js';
+export type { Batch, Feed, FeedFilter, FeedPage, FeedPlace, Gap } from './feed.js';
 export { newId } from './ids.js';
 export { RawJson } from './json.js';
 export type { ConnectOptions, LoopOptions, Source } from './options.js';

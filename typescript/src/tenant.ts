@@ -1,7 +1,7 @@
 import type { Appends } from './appends.js';
 import { bodyOf, sendBatch, type Appended, type Item } from './batches.js';
 import { count, guard, only, text } from './checks.js';
-import { badRequest, NoSuchEventError, VersionConflictError, type HawserError } from './errors.js';
+import { badRequest, ErasedError, NoSuchEventError, VersionConflictError, type HawserError } from './errors.js';
 import { decodeEvent, decodePage, encodeEvent, type EventShape, type NewEvent, type StoredEvent } from './events.js';
 import { Feed, FILTERS, FULL_PAGE, type FeedFilter } from './feed.js';
 import type { Cluster } from './net/cluster.js';
@@ -43,11 +43,15 @@ export interface Page<E extends EventShape = EventShape> {
   /** The stream's newest version; 0 if it is empty. */
   head: number;
   token: string;
+  /** The oldest version that is kept. Present only if the read would have had earlier events, had they not expired. */
+  firstKept?: number;
 }
 
 export interface StreamHead {
   name: string;
   version: number;
+  /** Present only for an erased stream, whose version is 0. */
+  erased?: true;
 }
 
 /** Bytes are those of the events' data and metadata. */
@@ -115,6 +119,11 @@ export class Tenant<E extends EventShape = EventShape> {
     });
   }
 
+  /** Erases a stream for good. It takes a credential that may erase. */
+  async erase(stream: string): Promise<Pick<Appended, 'token' | 'duplicate'>> {
+    return this.#cluster.json({ method: 'DELETE', path: streamPath(this.name, stream) });
+  }
+
   /** The stream's event with this id, or undefined. It is as fresh as a read. */
   async event(
     stream: string,
@@ -139,18 +148,28 @@ export class Tenant<E extends EventShape = EventShape> {
       method: 'GET',
       path: `${streamPath(this.name, stream)}/events${query(parameters)}`,
     });
-    const { events, next, head, token } = decodePage<Page<E>>(body, this.name, stream);
-    return { events, next, head, token };
+    const { events, next, head, token, first_kept } = decodePage<Page<E> & { first_kept?: number }>(
+      body,
+      this.name,
+      stream,
+    );
+    return { events, next, head, token, ...(first_kept !== undefined && { firstKept: first_kept }) };
   }
 
-  /** Every event of a stream, fetched page by page. */
-  async *events(stream: string, options: ReadOptions = {}): AsyncGenerator<StoredEvent<E>, void> {
-    only(options, 'from', 'direction', 'token');
-    for (let place = options; ;) {
-      const { events, next, token } = await this.read(stream, { ...place, limit: FULL_PAGE });
-      yield* events;
+  /** Every event of a stream, fetched page by page. It throws `erased` where some have expired, unless `skipExpired` is set. */
+  async *events(
+    stream: string,
+    options: ReadOptions & { skipExpired?: boolean } = {},
+  ): AsyncGenerator<StoredEvent<E>, void> {
+    only(options, 'from', 'direction', 'token', 'skipExpired');
+    const { skipExpired, ...range } = options;
+    for (let place = range; ;) {
+      const { events, next, token, firstKept } = await this.read(stream, { ...place, limit: FULL_PAGE });
+      const stops = firstKept !== undefined && !skipExpired;
+      if (!stops || range.direction === 'backward') yield* events;
+      if (stops) throw new ErasedError(`the versions before ${String(firstKept)} have expired`, firstKept);
       if (next === null) return;
-      place = { ...options, from: next, token };
+      place = { ...range, from: next, token };
     }
   }
 

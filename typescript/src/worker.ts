@@ -1,7 +1,7 @@
 import { count, guard, only, text } from './checks.js';
 import { HawserError } from './errors.js';
 import { decodePage, type EventShape, type StoredEvent } from './events.js';
-import { boundsOf, FILTERS, FULL_PAGE, termsOf, type FeedFilter } from './feed.js';
+import { boundsOf, FILTERS, FULL_PAGE, termsOf, type FeedFilter, type Gap } from './feed.js';
 import { waitOut } from './loops.js';
 import type { Cluster } from './net/cluster.js';
 import type { Request } from './net/request.js';
@@ -21,12 +21,15 @@ export interface WorkOptions extends FeedFilter, LoopOptions {
   patienceSeconds?: number;
   /** Hears that the batch which was just handled was not saved, so that its events may come again. */
   onFenced?: () => void;
+  /** Hears of removed events that the feed has passed over, before their batch is handled. */
+  onGaps?: (gaps: Gap[]) => unknown;
 }
 
 export type Handler<E extends EventShape = EventShape> = (events: StoredEvent<E>[]) => unknown;
 
 interface Turn<E extends EventShape> {
   events: StoredEvent<E>[];
+  gaps?: Gap[];
   ticket: string;
   fenced: boolean;
   trouble: string | null;
@@ -54,6 +57,7 @@ export async function work<E extends EventShape>(
     'signal',
     'onTrouble',
     'onFenced',
+    'onGaps',
   );
   const { signal, start, limit = FULL_PAGE } = options;
   const scope = { stream: guard(options, 'stream', text), all_tenants: options.allTenants, ...boundsOf(options) };
@@ -104,6 +108,7 @@ export async function work<E extends EventShape>(
       if (!turn) continue;
       hear(turn);
       if (turn.trouble !== null) options.onTrouble?.(new HawserError('unavailable', turn.trouble));
+      if (turn.gaps) await options.onGaps?.(turn.gaps);
       if (turn.events.length > 0) await handle(turn.events);
       ticket = turn.ticket;
       awaitsVerdict = turn.events.length > 0;

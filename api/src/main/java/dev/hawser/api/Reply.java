@@ -90,18 +90,30 @@ public sealed interface Reply {
      * @param next the version that the next page starts at, or 0 at the end
      * @param head the stream's newest version as this replica saw it
      * @param token makes a later read see at least what this one saw
+     * @param firstKept 0, unless the read would have had earlier events if they had not expired. Then it is the oldest version
+     *     that is kept, which is one past {@code head} if none is.
      */
-    record Page(List<StoredEvent> events, long next, long head, String token, int servedBy) implements Reply {
+    record Page(List<StoredEvent> events, long next, long head, String token, int servedBy,
+            long firstKept) implements Reply {
+        public Page(List<StoredEvent> events, long next, long head, String token, int servedBy) {
+            this(events, next, head, token, servedBy, 0);
+        }
+
         @Override
         public void write(WireWriter out) {
+            if (firstKept != 0) {
+                Failure.OF_GAPS_TO_OLD_CLIENTS.write(out);
+                out.bool(false).number(firstKept);
+            }
             out.u8(1).list(events, StoredEvent::write).number(next).number(head).string(token).number(servedBy);
             EventTimes.write(events, out);
         }
 
-        private static Page read(WireReader in, int most) {
+        private static Page read(WireReader in, int most, long firstKept) {
             Page page = new Page(in.list(most, StoredEvent::read), in.number(), in.number(), in.string(),
                     in.smallNumber());
-            return new Page(EventTimes.read(page.events, in), page.next, page.head, page.token, page.servedBy);
+            return new Page(EventTimes.read(page.events, in), page.next, page.head, page.token, page.servedBy,
+                    firstKept);
         }
     }
 
@@ -113,15 +125,21 @@ public sealed interface Reply {
      * @param anchors in log order, the entries at which a reader of this page may stop
      * @param history the {@linkplain Anchor#history history} of them all
      * @param breaks in order, the places in {@code events} at which another append begins within one entry.
+     * @param gaps in log order, the removed events that it has passed
      */
     record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors,
-            int history, List<Integer> breaks) implements Reply {
+            int history, List<Integer> breaks, List<Gap> gaps) implements Reply {
         public FeedPage {
             for (Anchor anchor : anchors) {
                 if (anchor.history() != Anchor.UNKNOWN) {
                     throw new IllegalArgumentException("a page names its anchors' history once");
                 }
             }
+        }
+
+        public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors, int history,
+                List<Integer> breaks) {
+            this(events, through, more, anchors, history, breaks, List.of());
         }
 
         public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors, int history) {
@@ -137,7 +155,7 @@ public sealed interface Reply {
         }
 
         public FeedPage in(int ofHistory) {
-            return new FeedPage(events, through, more, anchors, ofHistory, breaks);
+            return new FeedPage(events, through, more, anchors, ofHistory, breaks, gaps);
         }
 
         /** Whether the event at this place is the page's last of its entry. */
@@ -159,6 +177,10 @@ public sealed interface Reply {
 
         @Override
         public void write(WireWriter out) {
+            if (!gaps.isEmpty()) {
+                Failure.OF_GAPS_TO_OLD_CLIENTS.write(out);
+                out.bool(true).list(gaps, Gap::write);
+            }
             out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
             if (EventTimes.anyStored(events)) {
                 EventTimes.write(events, out.number(Integer.toUnsignedLong(history)).numbers(breaks));
@@ -169,16 +191,16 @@ public sealed interface Reply {
             }
         }
 
-        private static FeedPage read(WireReader in, int most) {
+        private static FeedPage read(WireReader in, int most, List<Gap> gaps) {
             FeedPage page = new FeedPage(in.list(most, StoredEvent::read), in.number(), in.bool(),
-                    in.list(most, Anchor::read), Anchor.readHistory(in));
+                    in.list(most, Anchor::read), Anchor.readHistory(in), List.of(), gaps);
             if (!in.hasMore()) {
                 return page;
             }
             List<Integer> breaks = in.numbers(most);
             WireReader.require(!breaks.isEmpty() || in.hasMore(), "an empty list of breaks is left out");
             return new FeedPage(EventTimes.read(page.events, in), page.through, page.more, page.anchors, page.history,
-                    breaks);
+                    breaks, gaps);
         }
     }
 
@@ -311,7 +333,8 @@ public sealed interface Reply {
      * @param tryNode a node more likely to serve the request, or 0
      * @param version the stream's version for {@code VERSION_CONFLICT}; the node's routing version for
      *     {@code MISROUTED}; for {@code OVERLOADED}, 1 if it is only {@linkplain #isBurst a burst}; for
-     *     {@code UNAVAILABLE}, 1 if it is {@linkplain #isOfTheArchive of the archive}
+     *     {@code UNAVAILABLE}, 1 if it is {@linkplain #isOfTheArchive of the archive}; for {@code ERASED}, the stream's oldest kept
+     *     version if only earlier ones have expired
      * @param conflicts for the {@code VERSION_CONFLICT} of an atomic append, each stream that was at another version than
      *     expected, with that version. {@code version} is then the first one's.
      */
@@ -322,6 +345,13 @@ public sealed interface Reply {
                 "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
         public static final Failure SKIPPED = of(ErrorCode.SKIPPED,
                 "not written, because an earlier append to its stream in this batch did not succeed");
+
+        /**
+         * Comes before a page that lacks removed events. A client from before format 4 ignores what follows it, and so gives its
+         * caller this in place of a silent gap. It is part of the protocol, and cannot be reworded.
+         */
+        private static final Failure OF_GAPS_TO_OLD_CLIENTS = of(ErrorCode.BAD_REQUEST,
+                "events here are erased or have expired, which this client is too old to report; upgrade the client, or use HTTPS");
 
         public Failure(ErrorCode code, String message, int tryNode, long version) {
             this(code, message, tryNode, version, List.of());
@@ -375,6 +405,17 @@ public sealed interface Reply {
         }
     }
 
+    private static Reply readWithGaps(WireReader in, int most) {
+        if (in.bool()) {
+            List<Gap> gaps = in.list(most, Gap::read);
+            WireReader.require(!gaps.isEmpty() && in.u8() == 2, "not a feed's page with gaps");
+            return FeedPage.read(in, most, gaps);
+        }
+        long firstKept = in.number();
+        WireReader.require(firstKept != 0 && in.u8() == 1, "not a page that follows expired events");
+        return Page.read(in, most, firstKept);
+    }
+
     /** Refuses a kind or an error code that this release does not know. */
     static Reply read(WireReader in) {
         return read(in, standIn -> {
@@ -387,14 +428,17 @@ public sealed interface Reply {
         int many = 1 << 20;
         return switch (in.u8()) {
             case 0 -> Appended.read(in);
-            case 1 -> Page.read(in, many);
-            case 2 -> FeedPage.read(in, many);
+            case 1 -> Page.read(in, many, 0);
+            case 2 -> FeedPage.read(in, many, List.of());
             case 3 -> Located.read(in, false);
             case 4 ->
                 new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
             case 5 -> new Result(in.bytes());
             case 6 -> {
                 Failure failure = Failure.read(in, unknown);
+                if (failure.equals(Failure.OF_GAPS_TO_OLD_CLIENTS)) {
+                    yield readWithGaps(in, many);
+                }
                 yield failure.equals(Located.TO_OLD_CLIENTS) ? Located.read(in, true) : failure;
             }
             case 7 -> new RoutesProof(in.bytes());

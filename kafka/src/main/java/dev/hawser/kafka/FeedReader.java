@@ -51,6 +51,7 @@ final class FeedReader implements AutoCloseable {
             }
             FeedBatch batch = follower.next(WAIT);
             warnOf(follower.trouble());
+            batch.gaps().forEach(gap -> LOG.warn("Passing over {}, which Kafka will not get.", gap.describe()));
             return IntStream.range(0, batch.events().size())
                     .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i))).toList();
         } catch (HawserException e) {

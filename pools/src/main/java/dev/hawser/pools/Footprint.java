@@ -19,6 +19,7 @@ public final class Footprint {
     private static final int USUAL_EVENT_BYTES = 2 << 10;
     private static final int FLOOR_BYTES = 32;
     private static final int HEAD_BYTES = 96;
+    public static final int GAP_BYTES = 1024;
     public static final int ANCHOR_BYTES = 32;
 
     private Footprint() {}
@@ -82,7 +83,8 @@ public final class Footprint {
             return of(page.events());
         }
         if (reply instanceof Reply.FeedPage page) {
-            return of(page.events()) + (long) ANCHOR_BYTES * page.anchors().size();
+            return of(page.events()) + (long) ANCHOR_BYTES * page.anchors().size()
+                    + (long) GAP_BYTES * page.gaps().size();
         }
         if (reply instanceof Reply.Streams page) {
             return page.streams().stream().mapToLong(head -> HEAD_BYTES + of(head.name())).sum();

@@ -4,8 +4,11 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.ArrayDeque;
@@ -16,7 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies an export page by page, in constant memory. Only {@link #finish()} says that what it has seen is true. */
+/** Verifies an export page by page, keeping only the names of streams with removed events. Only {@link #finish()} says that what it has seen is true. */
 public final class ExportChecker {
     private final ExportHead head;
     private final Hash cluster;
@@ -27,6 +30,8 @@ public final class ExportChecker {
     private LogPosition last;
     private long entries;
     private long events;
+    private long removedEvents;
+    private final MissingBodies missing = new MissingBodies();
 
     public ExportChecker(ExportHead head, TrustRoot root) {
         head.verify(root);
@@ -58,6 +63,16 @@ public final class ExportChecker {
 
     public long events() {
         return events;
+    }
+
+    /** Those that were erased or had expired, which {@link #events} leaves out. */
+    public long removedEvents() {
+        return removedEvents;
+    }
+
+    /** Whether it has met stubs, and not their removal. */
+    public boolean lacksRemovals() {
+        return !missing.isEmpty();
     }
 
     /** By shard, the last entry so far that holds any tenant's events. */
@@ -105,11 +120,24 @@ public final class ExportChecker {
     }
 
     private Entry acceptOwn(CheckpointBody body, Entry entry) {
+        if (entry.body() instanceof RulingEntry ruling && ruling.owner().equals(head.tenant().id())) {
+            if (ruling.ruling() instanceof Removal removal) {
+                missing.cover(removal);
+            }
+            return entry;
+        }
         if (!(entry.body() instanceof EventsBody own) || !own.owner().equals(head.tenant().id())
                 || !own.sections().getFirst().unsequenced().tenant().equals(head.tenant().tenant())) {
             throw ProofException.at(body.shard(), entry.index(), "it is not this tenant's");
         }
-        events += own.eventCount();
+        for (EventBatch section : own.sections()) {
+            if (section.hasStubs()) {
+                missing.add(section.unsequenced(), entry.index());
+                removedEvents += section.eventCount();
+            } else {
+                events += section.eventCount();
+            }
+        }
         return entry;
     }
 
@@ -158,6 +186,7 @@ public final class ExportChecker {
                 throw ProofException.at(body.shard(), last.index(),
                         "altered, or the end of a rewritten chain: its hash is not the one in the checkpoint");
             }
+            missing.requireNone(body.shard());
             if (!unfinished.isEmpty()) {
                 enterShard();
             }

@@ -1,6 +1,8 @@
 package dev.hawser.proof;
 
+import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.Formats;
 import java.io.IOException;
@@ -61,9 +63,13 @@ public final class ExportFile {
 
     /** Call it before a page is written. If the page needs it, this raises the format in the first line. */
     public static void declareFormat(FileChannel file, ExportPage page) throws IOException {
-        if (page.items.stream().anyMatch(item -> item.own() != null && item.own().body().hasFormat4Events())) {
+        if (page.items.stream().anyMatch(item -> item.own() != null && needsFormat4(item.own().body()))) {
             file.write(StandardCharsets.US_ASCII.encode(String.valueOf(NEWEST)), KIND.length());
         }
+    }
+
+    public static boolean needsFormat4(Body own) {
+        return own.hasFormat4Events() || own instanceof RulingEntry;
     }
 
     public static void writePage(OutputStream out, byte[] page) throws IOException {

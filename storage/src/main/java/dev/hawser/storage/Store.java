@@ -6,7 +6,6 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
-import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -90,9 +89,6 @@ public interface Store extends StoreReads, AutoCloseable {
     void rebase(StoredBase base);
 
     Trims trims();
-
-    /** What the shard's committed removals and holds add up to, trimmed ones too. It is in memory. */
-    Rulings rulings(int shard);
 
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);

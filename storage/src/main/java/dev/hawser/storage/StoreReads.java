@@ -2,6 +2,7 @@ package dev.hawser.storage;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Sought;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface StoreReads {
     /** The slot of an entry, committed or not, or null past the end of the log. Indexes count from 1. */
     Store.@Nullable Slot slot(int shard, long index);
+
+    /** What the shard's committed removals and holds add up to, trimmed ones too. It is in memory. */
+    Rulings rulings(int shard);
 
     /** From committed entries only. */
     Store.Head head(int shard, Id128 streamKey);

@@ -1,5 +1,6 @@
 package dev.hawser.cli.events;
 
+import dev.hawser.api.Gap;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
@@ -12,11 +13,14 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.client.feed.Worker;
+import dev.hawser.node.http.EventJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -45,6 +49,8 @@ final class FeedPrinter {
     private int singlesLeft = SINGLE_EVENTS;
     private long left;
     private boolean troubled;
+    /** As JSON, those that it has told of. */
+    private final Set<String> gaps = new LinkedHashSet<>();
     /** Held from printing events until the position knows of them, so that a stop comes before or after both. */
     private final ReentrantLock delivering = new ReentrantLock(true);
 
@@ -69,6 +75,7 @@ final class FeedPrinter {
         FeedEnd existing = null;
         boolean more;
         while (true) {
+            noteGaps(page);
             left -= page.events().size();
             String last = existing == null ? null : existing.ifKnown();
             more = page.more() && (last == null || feeds.isBehind(scope, page.cursor(), last));
@@ -92,7 +99,8 @@ final class FeedPrinter {
             page = ahead.join();
         }
         awaitTaken();
-        printer.end("\"cursor\":\"" + page.cursor() + "\",\"more\":" + more);
+        printer.end((gaps.isEmpty() ? "" : "\"gaps\":[" + String.join(",", gaps) + "],") + "\"cursor\":\""
+                + page.cursor() + "\",\"more\":" + more);
         awaitTaken();
         if (position != null) {
             position.delivered(page.cursor());
@@ -143,6 +151,7 @@ final class FeedPrinter {
 
     private void printBatch(FeedBatch batch, long from) {
         List<StoredEvent> events = batch.events();
+        noteGaps(batch);
         int first = (int) events.stream().takeWhile(event -> event.version() < from).count();
         int end = first + (int) Math.min(left, events.size() - first);
         // A cursor over every shard is larger than most events, so there only a batch's last line has one.
@@ -160,6 +169,7 @@ final class FeedPrinter {
             long askedAt = System.nanoTime();
             while (left > 0) {
                 FeedBatch batch = worker.next(wait);
+                noteGaps(batch);
                 List<StoredEvent> events = batch.events();
                 int end = (int) Math.min(left, events.size());
                 deliver(batch, 0, end, (at, to) -> printer.printLines(batch, at, to, _ -> null));
@@ -174,6 +184,14 @@ final class FeedPrinter {
                 }
             }
         });
+    }
+
+    private void noteGaps(FeedBatch batch) {
+        for (Gap gap : batch.gaps()) {
+            if (gaps.add(EventJson.gap(gap))) {
+                terminal.note("hawser: passed over " + Terminal.printable(gap.describe()));
+            }
+        }
     }
 
     private void note(@Nullable String trouble) {

@@ -235,13 +235,19 @@ public final class ReadCommand extends HawserCommand {
                 ? new ReadOptions(Request.Read.PAST_THE_END, Limits.PAGE_EVENTS, false, token)
                 : new ReadOptions(from(), Limits.PAGE_EVENTS, backward, token);
         Reply.Page last = null;
+        long firstKept = 0;
         for (Reply.Page page : client.scan(tenant, stream, options, limit)) {
+            if (firstKept == 0 && page.firstKept() != 0) {
+                firstKept = page.firstKept();
+                terminal().note("hawser: the versions before " + firstKept + " have expired");
+            }
             printer.print(page.events());
             last = page;
         }
         long next = Objects.requireNonNull(last).next();
         printer.end(
-                "\"next\":" + (next == 0 ? null : next) + ",\"head\":" + last.head() + ",\"token\":\"" + last.token()
+                "\"next\":" + (next == 0 ? null : next) + ",\"head\":" + last.head()
+                        + (firstKept == 0 ? "" : ",\"first_kept\":" + firstKept) + ",\"token\":\"" + last.token()
                         + "\",\"served_by\":" + last.servedBy());
     }
 

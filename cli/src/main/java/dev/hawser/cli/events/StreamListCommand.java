@@ -43,8 +43,10 @@ public final class StreamListCommand extends HawserCommand {
                 coming = page.next() == null || left == 0 ? null : page(client, page.next(), left);
                 for (StreamHead stream : page.streams()) {
                     terminal().printBuffered(json()
-                            ? "{\"name\":" + EventText.quote(stream.name()) + ",\"version\":" + stream.version() + "}"
-                            : stream.version() + "\t" + Terminal.printable(stream.name()));
+                            ? "{\"name\":" + EventText.quote(stream.name()) + ",\"version\":" + stream.version()
+                                    + (stream.erased() ? ",\"erased\":true}" : "}")
+                            : (stream.erased() ? "erased" : String.valueOf(stream.version())) + "\t"
+                                    + Terminal.printable(stream.name()));
                 }
             }
         }

@@ -1,9 +1,11 @@
 package dev.hawser.cli.proofs;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.files.Syncs;
 import dev.hawser.proof.End;
@@ -38,7 +40,8 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand extends HawserCommand {
     private static final int SYNC_MILLIS = 20;
 
-    record Result(String file, String tenant, long events, long bytes, List<Verdict.Through> through,
+    record Result(String file, String tenant, long events, long removedEvents, long bytes,
+            List<Verdict.Through> through,
             @Nullable String challenge) {}
 
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
@@ -78,9 +81,11 @@ public final class ExportCommand extends HawserCommand {
         }
         Syncs.syncParents(out);
         long bytes = Files.size(out);
-        print(new Result(out.toString(), tenant, checker.events(), bytes, Verdict.through(checker.head()),
+        print(new Result(out.toString(), tenant, checker.events(), checker.removedEvents(), bytes,
+                Verdict.through(checker.head()),
                 checker.head().challenge()),
-                "Wrote " + checker.events() + " events to " + out + " (" + bytes + " bytes).");
+                "Wrote " + checker.events() + " events to " + out + " (" + bytes + " bytes)."
+                        + Verdict.ofRemoved(checker));
     }
 
     private void requireNoOut() {
@@ -106,8 +111,7 @@ public final class ExportCommand extends HawserCommand {
         long total = checker.head().checkpoints().stream().mapToLong(each -> each.body().position().index()).sum();
         CompletableFuture<Void> syncing = CompletableFuture.completedFuture(null);
         while (!checker.unfinished().isEmpty()) {
-            ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());
-            checker.accept(page, _ -> {});
+            ExportPage page = nextPage(exporter, checker, file);
             ExportFile.declareFormat(file, page);
             ExportFile.writePage(sink, page.bytes());
             if (syncing.isDone()) {
@@ -120,6 +124,27 @@ public final class ExportCommand extends HawserCommand {
         }
         syncing.join();
         return checker;
+    }
+
+    /** An export that a removal has overtaken can never be finished, so nothing of it is left to resume. */
+    private ExportPage nextPage(Exporter exporter, ExportChecker checker, FileChannel file)
+            throws IOException, InterruptedException {
+        try {
+            ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());
+            checker.accept(page, _ -> {});
+            return page;
+        } catch (HawserException refusal) {
+            if (refusal.code() == ErrorCode.ERASED) {
+                file.truncate(0);
+            }
+            throw refusal;
+        } catch (ProofException unproved) {
+            if (checker.lacksRemovals()) {
+                file.truncate(0);
+                terminal().note("hawser: if a purge has run since the export began, export again");
+            }
+            throw unproved;
+        }
     }
 
     private static void sync(FileChannel file) {

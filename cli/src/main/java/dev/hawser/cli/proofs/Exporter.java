@@ -193,7 +193,9 @@ public final class Exporter {
         if (!(failure.getCause() instanceof HawserException refused)) {
             throw new IllegalStateException(failure.getCause());
         }
-        if (!refused.code().isPassing()) {
+        if (refused.code() == ErrorCode.ERASED) {
+            throw refused;
+        } else if (!refused.code().isPassing()) {
             throw givenUp(String.valueOf(refused.getMessage()));
         }
         return String.valueOf(refused.getMessage());

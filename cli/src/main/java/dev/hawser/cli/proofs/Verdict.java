@@ -1,6 +1,7 @@
 package dev.hawser.cli.proofs;
 
 import dev.hawser.api.Retirements;
+import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.ids.LogPosition;
@@ -55,7 +56,8 @@ sealed interface Verdict {
      * @param complete whether it is shown to hold all that was acknowledged before the cluster saw the challenge
      * @param asOfMs when that was, by the signers' clocks
      */
-    record OfExport(boolean valid, String kind, String cluster, String tenant, long events, List<Through> through,
+    record OfExport(boolean valid, String kind, String cluster, String tenant, long events, long removedEvents,
+            List<Through> through,
             boolean complete, @Nullable String challenge, @Nullable Long asOfMs, Known retirements)
             implements
                 Verdict {}
@@ -66,6 +68,13 @@ sealed interface Verdict {
                 Verdict {}
 
     record Invalid(boolean valid, String error) implements Verdict {}
+
+    /** A sentence to follow another, if there are any. */
+    static String ofRemoved(ExportChecker checker) {
+        return checker.removedEvents() == 0
+                ? ""
+                : " Committed removals account for " + checker.removedEvents() + " more, erased or expired.";
+    }
 
     static List<Through> through(ExportHead head) {
         return head.checkpoints().stream().map(checkpoint -> Through.of(checkpoint.body())).toList();

@@ -127,7 +127,7 @@ public final class VerifyCommand extends HawserCommand {
         String ends = through.stream().map(each -> "entry " + each.index() + " of shard " + each.shard())
                 .collect(Collectors.joining(", "));
         report(new Verdict.OfExport(true, "export", checker.head().evidence().cluster().toString(), tenant,
-                checker.events(), through, completeness != null, checker.head().challenge(),
+                checker.events(), checker.removedEvents(), through, completeness != null, checker.head().challenge(),
                 completeness == null ? null : completeness.asOfMillis(), Verdict.Known.of(root)), root,
                 completeness == null
                         ? "Verified: " + checker.events() + " events of " + tenant + ", unaltered, through " + ends
@@ -136,7 +136,7 @@ public final class VerifyCommand extends HawserCommand {
                                 + ", with none altered or missing, as of "
                                 + Instant.ofEpochMilli(completeness.asOfMillis())
                                 + ", when the cluster saw the challenge \""
-                                + completeness.challenge() + "\"; through " + ends + ".");
+                                + completeness.challenge() + "\"; through " + ends + "." + Verdict.ofRemoved(checker));
         if (events) {
             printEvents(path, root, checker.head());
         }

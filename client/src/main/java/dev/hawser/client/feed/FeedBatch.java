@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.api.Gap;
 import dev.hawser.api.StoredEvent;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,6 +33,16 @@ public final class FeedBatch {
         return events;
     }
 
+    /** Where the feed has passed over events that were erased, or had expired, before this reader came to them. */
+    public List<Gap> gaps() {
+        return slices.stream().flatMap(slice -> slice.gaps().stream()).toList();
+    }
+
+    /** Whether it has neither an event nor a gap. */
+    public boolean isEmpty() {
+        return slices.stream().allMatch(Slice::isEmpty);
+    }
+
     /**
      * Whether {@code events().get(position)} is the last event of its append that this feed carries. No other event of its
      * shard comes between those of one append.
@@ -50,7 +61,7 @@ public final class FeedBatch {
      * saving. A cursor also moves past saved positions, so a reader that saved each new one would never rest.
      */
     public boolean isProgress() {
-        return !events.isEmpty() || slices.stream().anyMatch(Slice::filtered);
+        return !isEmpty() || slices.stream().anyMatch(Slice::filtered);
     }
 
     /** Where the oldest of its events is. It must have one. */

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Follower implements AutoCloseable {
     private static final int RETRY_MILLIS = 250;
     private static final int FETCH_EVENTS = 500;
+    private static final long GAP_BYTES = 512;
     /** What all of a wide feed's watches together may bring, and each. They seldom do, since each ends at its first append. */
     private static final long WATCHES_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
     private static final int WATCH_BYTES = 64 << 10;
@@ -280,11 +281,11 @@ public final class Follower implements AutoCloseable {
 
     private void advance(int slot, Slice slice, boolean wasFetch) {
         fetched.moveTo(slice.end());
-        if (!slice.events().isEmpty()) {
+        if (!slice.isEmpty()) {
             deliveredCurrentAt = currentAt();
             held.add(slice);
             heldPages += wasFetch ? 1 : 0;
-            broughtBytes += wasFetch ? 0 : StoredEvent.memory(slice.events());
+            broughtBytes += wasFetch ? 0 : StoredEvent.memory(slice.events()) + GAP_BYTES * slice.gaps().size();
         } else if (held.isEmpty()) {
             delivered.moveTo(slice.end());
         }

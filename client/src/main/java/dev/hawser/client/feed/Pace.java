@@ -51,7 +51,7 @@ final class Pace {
     }
 
     void handedOut(FeedBatch batch) {
-        if (delay == null || !delay.stuck) {
+        if (!batch.events().isEmpty() && (delay == null || !delay.stuck)) {
             delay = new Delay(batch.oldest(), delay == null ? 0 : delay.neededMillis, false);
         }
     }

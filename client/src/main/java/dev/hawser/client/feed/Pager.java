@@ -63,6 +63,7 @@ final class Pager {
     private final SortedMap<Integer, Fetched> arrived = new TreeMap<>();
     private boolean abandoned;
     private int count;
+    private int gaps;
     private long bytes;
 
     Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
@@ -207,6 +208,7 @@ final class Pager {
         probesMayBring |= slice.end().history() != Anchor.UNKNOWN;
         reached.moveTo(slice.end());
         count += slice.events().size();
+        gaps += slice.gaps().size();
         bytes += StoredEvent.dataBytes(slice.events());
         if (slice.more()) {
             (firstWave && turnIsOver ? waiting : current).add(slot);
@@ -214,6 +216,6 @@ final class Pager {
     }
 
     private boolean full() {
-        return count >= limit || bytes >= Feeds.PAGE_BYTES;
+        return count >= limit || bytes >= Feeds.PAGE_BYTES || gaps >= Limits.PAGE_EVENTS;
     }
 }

@@ -162,9 +162,14 @@ public final class ReadAhead {
                 breaks.add(place - from);
             }
         }
-        return new Reply.FeedPage(events.subList(from, to),
-                to == events.size() ? page.through() : source.position(events.get(to - 1)), true, page.anchors(),
-                page.history(), breaks);
+        long through = to == events.size() ? page.through() : source.position(events.get(to - 1));
+        return new Reply.FeedPage(events.subList(from, to), through, true, page.anchors(), page.history(), breaks,
+                page.gaps().stream().filter(gap -> gap.index() > after && gap.index() <= through).toList());
+    }
+
+    /** Drops every page that it holds. */
+    public synchronized void clear() {
+        List.copyOf(tracks.keySet()).forEach(this::forget);
     }
 
     private void forget(Source source) {

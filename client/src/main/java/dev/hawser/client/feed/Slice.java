@@ -2,6 +2,7 @@ package dev.hawser.client.feed;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
+import dev.hawser.api.Gap;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
@@ -17,10 +18,10 @@ import java.util.List;
  * @param end the place after the whole page, which may lie past other tenants' entries
  * @param filtered whether it has passed what a reader should not have to pass again: events of other types, or a long stretch that
  *     its filter left out
- * @param bare whether the page had no event at all
+ * @param bare whether the page had no event or gap at all
  */
 record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, Cursor.Place end, boolean more,
-        boolean filtered, boolean bare) implements Fetched {
+        boolean filtered, boolean bare, List<Gap> gaps) implements Fetched {
     /** A filtered feed's place is worth a save once in so many entries. That save is only one, so the saves come to rest. */
     private static final int STRETCH = 1024;
 
@@ -53,12 +54,18 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
         Cursor.Place end = page.through() >= from.seen().index()
                 ? Cursor.Place.after(from.slot(), page.anchorAt(page.through()))
                 : from;
-        return new Slice(events, places, ends, end, page.more(), filtered, all.isEmpty());
+        return new Slice(events, places, ends, end, page.more(), filtered, all.isEmpty() && page.gaps().isEmpty(),
+                page.gaps());
+    }
+
+    /** Whether it has nothing to tell a reader. */
+    boolean isEmpty() {
+        return events.isEmpty() && gaps.isEmpty();
     }
 
     /** A stretch that had no event for the reader. */
     static Slice passedTo(Cursor.Place end) {
-        return new Slice(List.of(), List.of(), new BitSet(), end, false, true, false);
+        return new Slice(List.of(), List.of(), new BitSet(), end, false, true, false, List.of());
     }
 
     /** At most {@code count} events, which must be one or more, and if {@code whole} the rest of the last one's append. */
@@ -67,6 +74,7 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
         return kept >= events.size()
                 ? this
                 : new Slice(events.subList(0, kept), places.subList(0, kept), ends, places.get(kept - 1), true,
-                        filtered, false);
+                        filtered, false,
+                        gaps.stream().filter(gap -> gap.index() <= events.get(kept - 1).index()).toList());
     }
 }

@@ -113,7 +113,7 @@ public final class Worker implements AutoCloseable {
         long began = System.nanoTime();
         while (!closed) {
             FeedBatch batch = attempt();
-            if (batch != null && !batch.events().isEmpty()) {
+            if (batch != null && !batch.isEmpty()) {
                 pauseMillis = SHORTEST_PAUSE_MILLIS;
                 inHand = batch;
                 fenced = false;
@@ -295,7 +295,7 @@ public final class Worker implements AutoCloseable {
         if (batch == null) {
             return fetch();
         }
-        if (batch.events().isEmpty()) {
+        if (batch.isEmpty()) {
             advance(done, batch.end());
             passedOthers |= batch.isProgress();
             pace.idle();

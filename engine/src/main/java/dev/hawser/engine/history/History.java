@@ -13,6 +13,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
@@ -70,6 +71,11 @@ public final class History implements StoreReads {
         began = shared.loop.platform.nanos();
         store = shared.loop.store;
         trims = store.trims();
+    }
+
+    @Override
+    public Rulings rulings(int shard) {
+        return store.rulings(shard);
     }
 
     @Override

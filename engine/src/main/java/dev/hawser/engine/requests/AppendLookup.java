@@ -3,6 +3,7 @@ package dev.hawser.engine.requests;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.NotInMemoryException;
@@ -21,6 +22,9 @@ record AppendLookup(long committed, long version, boolean repeats) {
     static AppendLookup of(History history, HostedShard shard, UnsequencedAppend unsequenced,
             @Nullable AppendLookup earlier) {
         long committed = shard.committed();
+        if (history.rulings(shard.id).isDeleted(unsequenced.tenantId())) {
+            return new AppendLookup(committed, Removal.ERASED_VERSION, false);
+        }
         long known = earlier == null ? 0 : earlier.committed;
         long version = Math.max(earlier == null ? 0 : earlier.version,
                 history.versionAfter(shard.id, unsequenced.streamKey(), known));
@@ -28,10 +32,15 @@ record AppendLookup(long committed, long version, boolean repeats) {
                 (earlier != null && earlier.repeats) || repeats(history, shard, unsequenced, version, known));
     }
 
+    /** Whether the stream is erased, or its tenant deleted. */
+    boolean isErased() {
+        return version == Removal.ERASED_VERSION;
+    }
+
     /** Ids are each stream's own, so a stream without events has none. */
     private static boolean repeats(History history, HostedShard shard, UnsequencedAppend unsequenced, long version,
             long cleared) {
-        return version > 0 && history.holdsAnyOf(shard.id, unsequenced, cleared);
+        return version > 0 && version != Removal.ERASED_VERSION && history.holdsAnyOf(shard.id, unsequenced, cleared);
     }
 
     /**

@@ -20,6 +20,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.NotInMemoryException;
 import java.util.ArrayList;
@@ -117,10 +118,14 @@ public final class Appends implements HostedShard.Listener {
             append.answer(Reply.Failure.SKIPPED);
         } else if (!takesProposals()) {
             redirect(append);
-        } else if (isLookedUp(append) && !waitsFor(before, append) && !isRepeat(append) && !isFrozen(append)) {
+        } else if (isLookedUp(append) && !waitsFor(before, append)
+                && !isErased(append, append.unsequenced, lookup(append)) && !isRepeat(append) && !isFrozen(append)) {
             long newest = proposer.holding(append.unsequenced.streamKey());
             long version = newest != 0 ? proposer.version(append.unsequenced.streamKey()) : committedVersion(append);
-            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
+            if (version == Removal.ERASED_VERSION) {
+                retryAfter(newest, append);
+            } else if (append.expectedVersion == Request.Append.ANY_VERSION
+                    || append.expectedBeforeUnsequenced() == version) {
                 admit(append, newest, version);
             } else if (before != null) {
                 retryAfter(before.index, append);
@@ -141,6 +146,16 @@ public final class Appends implements HostedShard.Listener {
         }
         retryAfter(before.index, append);
         return true;
+    }
+
+    /** If so, the append is dealt with. A committed removal is final, so this needs no fresh proof. */
+    boolean isErased(PendingWrite append, UnsequencedAppend events, AppendLookup lookup) {
+        if (lookup.isErased() && !waitsForAudit(append)) {
+            append.answer(loop.store.rulings(shard.id).isDeleted(events.tenantId())
+                    ? Removed.TENANT_DELETED
+                    : Removed.erased(events.stream()));
+        }
+        return lookup.isErased();
     }
 
     /** If so, the append is dealt with. A deposed leader may not know that its events are stored, so it proves itself first. */

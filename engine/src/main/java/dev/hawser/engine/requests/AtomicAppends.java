@@ -3,7 +3,6 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
-import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.history.NeedsArchiveException;
@@ -14,12 +13,12 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.NotInMemoryException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,12 @@ import java.util.Objects;
  * is stored, or one earlier append stored them all. See journal/atomic-appends.md.
  */
 final class AtomicAppends {
+    private record Stored(EventBatch section, int place) {
+        long version() {
+            return section.firstVersion() + place;
+        }
+    }
+
     private final Appends appends;
     private final HostedShard shard;
     private final ShardSet set;
@@ -48,6 +53,11 @@ final class AtomicAppends {
         } catch (NeedsArchiveException | NotInMemoryException why) {
             appends.lookUpElsewhere(atomic, why);
             return;
+        }
+        for (PendingAtomic.Part part : atomic.parts) {
+            if (appends.isErased(atomic, part.events, Objects.requireNonNull(part.lookup))) {
+                return;
+            }
         }
         if (!isRepeat(atomic) && !appends.isFrozen(atomic)) {
             admit(atomic);
@@ -77,7 +87,10 @@ final class AtomicAppends {
         for (PendingAtomic.Part part : atomic.parts) {
             long newest = proposer.holding(part.events.streamKey());
             long version = newest != 0 ? proposer.version(part.events.streamKey()) : committedVersion(part);
-            if (!part.allows(version)) {
+            if (version == Removal.ERASED_VERSION) {
+                appends.retryAfter(newest, atomic);
+                return;
+            } else if (!part.allows(version)) {
                 conflict(atomic, newest);
                 return;
             }
@@ -125,7 +138,7 @@ final class AtomicAppends {
             return overlap(repeating, repeating, 0);
         }
         Entry entry = Pages.entry(history, shard.id, index);
-        Map<Id128, StoredEvent> stored = appendHolding(entry, repeating.eventKeys().getFirst());
+        Map<Id128, Stored> stored = appendHolding(entry, repeating.eventKeys().getFirst());
         if (!stored.containsKey(repeating.eventKeys().getFirst())) {
             throw new DamagedException(shard.id, 0);
         }
@@ -134,13 +147,13 @@ final class AtomicAppends {
         for (PendingAtomic.Part part : atomic.parts) {
             long version = part.isWritten() ? 0 : part.expectedVersion;
             for (int at = 0; at < part.events.eventKeys().size(); at++) {
-                StoredEvent first = stored.get(part.events.eventKeys().get(at));
+                Stored first = stored.get(part.events.eventKeys().get(at));
                 if (first == null) {
                     return overlap(repeating, part.events, at);
-                } else if (!part.events.events().get(at).repeats(first.event())) {
-                    return differs(first, " with other content");
+                } else if (!Overlap.repeats(part.events.events().get(at), first.section, first.place)) {
+                    return differs(part.events, at, " with other content");
                 } else if (first.version() < version) {
-                    return differs(first, " in another place; a retry must keep the order of its events");
+                    return differs(part.events, at, " in another place; a retry must keep the order of its events");
                 }
                 version = first.version();
             }
@@ -151,16 +164,14 @@ final class AtomicAppends {
     }
 
     /** The events, by key, of the append that stored {@code eventKey}. The other sections of a packed entry are other appends. */
-    private static Map<Id128, StoredEvent> appendHolding(Entry entry, Id128 eventKey) {
+    private static Map<Id128, Stored> appendHolding(Entry entry, Id128 eventKey) {
         boolean isOneAppend = entry.body() instanceof EventsBody body && body.atomic();
-        Map<Id128, StoredEvent> stored = new HashMap<>();
-        Iterator<StoredEvent> events = entry.events().iterator();
+        Map<Id128, Stored> stored = new HashMap<>();
         for (EventBatch section : entry.body().sections()) {
-            boolean belongs = isOneAppend || section.unsequenced().eventKeys().contains(eventKey);
-            for (Id128 key : section.unsequenced().eventKeys()) {
-                StoredEvent event = events.next();
-                if (belongs) {
-                    stored.put(key, event);
+            List<Id128> keys = section.unsequenced().eventKeys();
+            if (isOneAppend || keys.contains(eventKey)) {
+                for (int place = 0; place < keys.size(); place++) {
+                    stored.put(keys.get(place), new Stored(section, place));
                 }
             }
         }
@@ -175,8 +186,9 @@ final class AtomicAppends {
                         + "'; an atomic append must be all new, or all a retry");
     }
 
-    private static Reply differs(StoredEvent first, String how) {
+    private static Reply differs(UnsequencedAppend retry, int event, String how) {
         return Reply.Failure.of(ErrorCode.ID_CONFLICT,
-                "the stream '" + first.stream() + "' already has the id '" + first.event().id() + "'" + how);
+                "the stream '" + retry.stream() + "' already has the id '" + retry.events().get(event).id() + "'"
+                        + how);
     }
 }

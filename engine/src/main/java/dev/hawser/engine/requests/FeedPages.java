@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
+import dev.hawser.api.Gap;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -12,11 +13,13 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ final class FeedPages {
     private static final int MOST_ENTRIES = 50_000;
     /** After so many entries in a row with nothing for the feed, the index may know a quicker way. */
     private static final int MOST_IN_VAIN = 64;
+    private static final int MOST_GAPS = 256;
 
     private final LoopView loop;
     private final Store store;
@@ -37,6 +41,12 @@ final class FeedPages {
     private final List<StoredEvent> events = new ArrayList<>();
     private final List<Anchor> anchors = new ArrayList<>();
     private final List<Integer> breaks = new ArrayList<>();
+    private final List<Gap> gaps = new ArrayList<>();
+    private final Rulings rulings;
+    /** Null if the shard has no removal. */
+    private final @Nullable Removed removed;
+    /** How many events came before the last gap. */
+    private int beforeGap;
     private long bytesRead;
     private long memory;
 
@@ -49,6 +59,13 @@ final class FeedPages {
         this.shard = shard;
         this.feed = feed;
         this.tenant = tenant;
+        rulings = store.rulings(shard.id);
+        removed = rulings.lastRemoval() == 0 ? null : new Removed(history, shard.id, rulings);
+    }
+
+    /** Null unless the feed's stream is erased, or its tenant deleted. */
+    Reply.@Nullable Failure removal() {
+        return removed == null || tenant == null ? null : removed.refusal(tenant, feed.stream());
     }
 
     /** Whether this replica has committed that very entry. */
@@ -77,7 +94,7 @@ final class FeedPages {
         } else if (through > after) {
             addAnchor(anchors, through);
         }
-        return new Reply.FeedPage(events, through, through < committed, anchors, historyName, breaks);
+        return new Reply.FeedPage(events, through, through < committed, anchors, historyName, breaks, gaps);
     }
 
     /** Returns the last index that it has passed, or -1 if memory ran out. */
@@ -102,7 +119,7 @@ final class FeedPages {
             }
             Store.Slot slot = slot(through + 1);
             if (tenant == null ? slot.owner() != 0 : slot.owner() == tenant.high()) {
-                if (events.size() >= feed.limit() || bytesRead >= Limits.PAGE_BYTES) {
+                if (events.size() >= feed.limit() || bytesRead >= Limits.PAGE_BYTES || gaps.size() >= MOST_GAPS) {
                     break;
                 }
                 EntryView fetched = ahead.apply(through + 1);
@@ -117,6 +134,9 @@ final class FeedPages {
                 if (!mayKeep.test(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
                     return -1;
                 }
+                if (!gaps.isEmpty()) {
+                    through = Math.max(through, Math.min(committed, gaps.getLast().index()) - 1);
+                }
             }
             through++;
         }
@@ -126,9 +146,12 @@ final class FeedPages {
     /** Adds the entry's events of this feed, and says whether it had any. */
     private boolean take(EntryView entry) {
         int before = events.size();
+        if (entry.hasStubs() && entry.sections() == 0) {
+            addGap(deletion(entry));
+        }
         for (int section = 0; section < entry.sections(); section++) {
             int first = events.size();
-            if (isPartOf(entry, entry.stream(section))) {
+            if (isPartOf(entry, entry.stream(section)) && !passesAsGap(entry, entry.stream(section))) {
                 for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
                     add(entry.stored(section, version));
                 }
@@ -144,6 +167,42 @@ final class FeedPages {
         addAnchor(anchors, entry.position().index() - 1);
         anchors.add(entry.position().anchor());
         return true;
+    }
+
+    private boolean passesAsGap(EntryView entry, String stream) {
+        long index = entry.position().index();
+        Gap.Reason reason = removed == null ? null : removed.reason(entry.tenantId(), stream, index);
+        if (reason == null) {
+            return false;
+        }
+        // Where all of the feed has expired, one gap covers it, and none of those entries is read.
+        long expired = tenant == null
+                ? 0
+                : Removed.expiredThrough(rulings, tenant,
+                        Objects.requireNonNullElse(feed.stream(), feed.filter().prefix()));
+        addGap(index <= expired
+                ? new Gap(entry.tenant(), feed.stream(), Gap.Reason.EXPIRED, expired)
+                : new Gap(entry.tenant(), reason == Gap.Reason.DELETED ? null : stream, reason, index));
+        return true;
+    }
+
+    /** Only the removal still has the name of a deleted tenant. */
+    private Gap deletion(EntryView stub) {
+        long index = stub.position().index();
+        Rulings.Standing removal = Objects.requireNonNull(rulings.covering(stub.tenantId(), "", index));
+        return new Gap(removal.ruling().tenant(), null, Gap.Reason.DELETED, index);
+    }
+
+    /** Like gaps with no event between them are one. */
+    private void addGap(Gap gap) {
+        Gap last = gaps.isEmpty() || beforeGap < events.size() ? null : gaps.getLast();
+        if (last != null && last.equals(new Gap(gap.tenant(), gap.stream(), gap.reason(), last.index()))) {
+            gaps.removeLast();
+        } else {
+            memory += Footprint.GAP_BYTES;
+        }
+        gaps.add(gap);
+        beforeGap = events.size();
     }
 
     private void add(StoredEvent event) {
@@ -177,7 +236,7 @@ final class FeedPages {
         List<Anchor> kept = new ArrayList<>(page.anchors());
         kept.removeIf(anchor -> anchor.index() > end);
         addAnchor(kept, end);
-        return new Reply.FeedPage(page.events(), end, false, kept, page.history(), page.breaks());
+        return new Reply.FeedPage(page.events(), end, false, kept, page.history(), page.breaks(), page.gaps());
     }
 
     /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */

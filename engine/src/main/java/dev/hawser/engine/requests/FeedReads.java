@@ -103,6 +103,10 @@ final class FeedReads {
         int name = loop.directory.level() >= Build.FOURTH_LEVEL ? lineage.name() : Anchor.UNKNOWN;
         reads.inTurn(read.shard, read.pending, history -> {
             FeedPages pages = pages(read, history);
+            Reply.Failure removal = pages.removal();
+            if (removal != null) {
+                return removal;
+            }
             Anchor seen = read.feed.seen();
             boolean held = pages.holds(seen);
             boolean hasToken = read.token == null || pages.holds(read.token);
@@ -123,7 +127,7 @@ final class FeedReads {
             if (page == null) {
                 return read.pending.outOfMemory();
             }
-            if (!page.events().isEmpty() || page.more() || proven) {
+            if (!page.events().isEmpty() || !page.gaps().isEmpty() || page.more() || proven) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);
                 return pages.endAtEvents(page);
             }

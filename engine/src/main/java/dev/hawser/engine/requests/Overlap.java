@@ -99,7 +99,7 @@ final class Overlap {
         int place = eventBatch.unsequenced().eventKeys().indexOf(key);
         Event event = unsequenced.events().get(compared);
         long version = eventBatch.firstVersion() + place;
-        if (!event.repeats(eventBatch.unsequenced().events().get(place))) {
+        if (!repeats(event, eventBatch, place)) {
             changed.add(event.id());
         } else if (firstNew < compared) {
             misplace(event, unsequenced.events().get(firstNew).id());
@@ -110,6 +110,11 @@ final class Overlap {
         } else {
             prefix = new StoredPrefix(prefix.count() + 1, prefix.firstVersion(), version, event.id(), entry.position());
         }
+    }
+
+    /** Whether an event has the content of the stored one with its id. Once that is purged, the id alone decides. */
+    static boolean repeats(Event event, EventBatch stored, int place) {
+        return stored.hasStubs() || event.repeats(stored.unsequenced().events().get(place));
     }
 
     private void misplace(Event event, String after) {

@@ -22,6 +22,8 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
@@ -134,8 +136,23 @@ public final class Pages {
         }
         Id128 key = UnsequencedAppend.streamKey(tenant.id(), read.stream());
         Store.Head head = store.head(shard, key);
+        Rulings rulings = store.rulings(shard);
+        if (rulings.isDeleted(tenant.id())) {
+            return Removed.TENANT_DELETED;
+        } else if (head.version() == Removal.ERASED_VERSION) {
+            return Removed.erased(read.stream());
+        }
+        long expired = Removed.expiredThrough(rulings, tenant.id(), read.stream());
         int step = read.backward() ? -1 : 1;
         long version = firstVersion(read, head.version());
+        long firstKept = 0;
+        if (expired > 0 && version >= 1 && version <= head.version() && indexOf(shard, key, head, version) <= expired) {
+            firstKept = firstAfter(expired, shard, key, head, version);
+            if (!read.backward() && read.from() != 0) {
+                return Removed.expired(version, firstKept);
+            }
+            version = read.backward() ? 0 : firstKept;
+        }
         if (version >= 1 && version <= head.version()) {
             store.expectVersions(shard, key, version,
                     Math.clamp(version + step * (read.limit() - 1L), 1, head.version()));
@@ -144,7 +161,12 @@ public final class Pages {
         long bytes = 0;
         long memory = 0;
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
-            long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
+            long index = indexOf(shard, key, head, version);
+            if (index <= expired) {
+                firstKept = version + 1;
+                version = 0;
+                break;
+            }
             EntryView entry = view(shard, index);
             int section = sectionOf(entry, shard, tenant, read.stream(), version);
             while (section >= 0 && events.size() < read.limit()) {
@@ -172,7 +194,31 @@ public final class Pages {
                 : new Token(shard, head.index() == 0 ? seen : slot(shard, head.index()).position())
                         .encode(loop.cluster(), tenant.id());
         loop.counters.add(Counters.Kind.READS, 1);
-        return new Reply.Page(events, version > head.version() ? 0 : version, head.version(), next, loop.self());
+        return new Reply.Page(events, version > head.version() ? 0 : version, head.version(), next, loop.self(),
+                firstKept);
+    }
+
+    private long indexOf(int shard, Id128 key, Store.Head head, long version) {
+        long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
+        if (index == 0) {
+            throw new DamagedException(shard, 0);
+        }
+        return index;
+    }
+
+    /** The stream's first version that lies after an index, given one that does not. */
+    private long firstAfter(long index, int shard, Id128 key, Store.Head head, long notAfter) {
+        long before = head.index() <= index ? head.version() : notAfter;
+        long first = head.version() + 1;
+        while (first - before > 1) {
+            long probe = before + (first - before) / 2;
+            if (indexOf(shard, key, head, probe) > index) {
+                first = probe;
+            } else {
+                before = probe;
+            }
+        }
+        return first;
     }
 
     /** Indexes are derived data: what they point at must itself say that it is what was asked for. */

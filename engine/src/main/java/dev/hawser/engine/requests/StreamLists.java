@@ -8,6 +8,7 @@ import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,9 @@ final class StreamLists {
     }
 
     static Reply page(History store, Request.Streams request, Tenant tenant, PendingRead pending) {
+        if (store.rulings(request.shard()).isDeleted(tenant.id())) {
+            return Removed.TENANT_DELETED;
+        }
         List<String> names = names(store, request, tenant.id());
         List<StreamHead> heads = names.stream().limit(request.limit()).map(name -> new StreamHead(name,
                 store.head(request.shard(), UnsequencedAppend.streamKey(tenant.id(), name)).version())).toList();
@@ -37,7 +41,9 @@ final class StreamLists {
             // A name is indexed after its head, so the replica has been dropped or the index is wrong.
             throw new DamagedException(request.shard(), 0);
         }
-        Reply page = new Reply.Streams(heads, names.size() > heads.size());
+        Reply page = new Reply.Streams(heads.stream()
+                .map(head -> head.version() == Removal.ERASED_VERSION ? new StreamHead(head.name(), 0) : head).toList(),
+                names.size() > heads.size());
         return pending.mayKeep(Footprint.of(page)) ? page : pending.outOfMemory();
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.engine.history.History;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class StreamWalk {
         }
         if (head.index() < from) {
             return Long.MAX_VALUE;
+        } else if (head.version() == Removal.ERASED_VERSION) {
+            // Its versions can no longer be searched, so any entry before its removal may be one of its own.
+            return from;
         } else if (index < from) {
             search(head, from);
         }

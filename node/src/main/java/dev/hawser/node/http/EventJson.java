@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Event;
+import dev.hawser.api.Gap;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.text.JsonText;
@@ -139,9 +140,28 @@ public final class EventJson {
         return page(events, (json, i) -> json.event(events.get(i), false, Breaks.KEPT, null), others);
     }
 
-    /** The same for a stretch of a feed's batch. */
+    /** The same for a stretch of a feed's batch. The first has the batch's gaps. */
     static List<ByteBuffer> page(FeedBatch batch, int from, int to, Breaks breaks, JsonWriting.Fields others) {
-        return page(batch.events().subList(from, to), (json, i) -> json.event(batch, from + i, breaks, null), others);
+        return page(batch.events().subList(from, to), (json, i) -> json.event(batch, from + i, breaks, null), json -> {
+            List<Gap> gaps = from == 0 ? batch.gaps() : List.of();
+            if (!gaps.isEmpty()) {
+                json.writeArrayFieldStart("gaps");
+                for (Gap gap : gaps) {
+                    json.writeRawValue(gap(gap));
+                }
+                json.writeEndArray();
+            }
+            others.write(json);
+        });
+    }
+
+    /** A gap as an object, on one line. */
+    public static String gap(Gap gap) {
+        return new String(JsonWriting.object(128, json -> {
+            json.writeStringField("tenant", gap.tenant());
+            json.writeStringField("stream", gap.stream());
+            json.writeStringField("reason", gap.reason().code());
+        }), StandardCharsets.UTF_8);
     }
 
     private static List<ByteBuffer> page(List<StoredEvent> events, Each event, JsonWriting.Fields others) {

@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Gap;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +137,7 @@ final class EventStream implements Response.Chunks {
         return follower.nextAsync(saidMore ? PROOF_WAIT : heartbeat).thenComposeAsync(batch -> {
             lease.handedOver(batch.events());
             List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
-            if (batch.events().isEmpty() && (!saidMore || batch.more())) {
+            if (batch.isEmpty() && (!saidMore || batch.more())) {
                 return CompletableFuture.completedFuture(remark.isEmpty() ? text(": idle\n\n") : remark);
             }
             queue(batch);
@@ -155,7 +157,10 @@ final class EventStream implements Response.Chunks {
     private void queue(FeedBatch batch) {
         List<StoredEvent> events = batch.events();
         saidMore = inPages && batch.more();
-        if (events.isEmpty()) {
+        if (!inPages) {
+            queueGaps(batch);
+        }
+        if (inPages && events.isEmpty()) {
             unsent.add(() -> CompletableFuture.completedFuture(page(batch, new EventJson.Piece(0, 0, 0))));
         } else if (inPages) {
             // Each in its turn: the cursors of many short pages would outgrow the reader's reservation.
@@ -167,6 +172,20 @@ final class EventStream implements Response.Chunks {
                             (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
                                     .event(batch, i, EventJson.Breaks.DATA_LINES, null).text("\n\n"))
                     .forEach(piece -> unsent.add(() -> CompletableFuture.completedFuture(List.of(piece))));
+        }
+    }
+
+    /** They come before the batch's events, so that no id passes one that is unsent. A reader of only events ignores them. */
+    private void queueGaps(FeedBatch batch) {
+        List<Gap> gaps = batch.gaps();
+        List<ByteBuffer> messages = new ArrayList<>();
+        for (int i = 0; i < gaps.size(); i++) {
+            String id = i == gaps.size() - 1 && batch.events().isEmpty() ? "id: " + batch.cursor() + "\n" : "";
+            messages.addAll(message(id + "event: gap",
+                    List.of(ByteBuffer.wrap(EventJson.gap(gaps.get(i)).getBytes(StandardCharsets.UTF_8)))));
+        }
+        if (!messages.isEmpty()) {
+            unsent.add(() -> CompletableFuture.completedFuture(messages));
         }
     }
 

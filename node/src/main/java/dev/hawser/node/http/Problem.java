@@ -41,6 +41,9 @@ final class Problem extends RuntimeException {
     static Problem of(Reply.Failure failure) {
         Problem problem = of(failure.code(), failure.message());
         problem.conflicts = failure.conflicts();
+        if (failure.code() == ErrorCode.ERASED && failure.version() > 0) {
+            return problem.withNumber("first_kept", failure.version());
+        }
         return failure.code() == ErrorCode.VERSION_CONFLICT && failure.conflicts().isEmpty() && failure.version() >= 0
                 ? problem.withNumber("current_version", failure.version())
                 : problem;

@@ -132,6 +132,9 @@ final class StreamEndpoints {
                 json.writeStartObject();
                 json.writeStringField("name", stream.name());
                 json.writeNumberField("version", stream.version());
+                if (stream.erased()) {
+                    json.writeBooleanField("erased", true);
+                }
                 json.writeEndObject();
             }
             json.writeEndArray();
@@ -147,6 +150,9 @@ final class StreamEndpoints {
                 json.writeNumberField("next", page.next());
             }
             json.writeNumberField("head", page.head());
+            if (page.firstKept() != 0) {
+                json.writeNumberField("first_kept", page.firstKept());
+            }
             json.writeStringField("token", page.token());
             json.writeNumberField("served_by", page.servedBy());
         }));

@@ -13,10 +13,12 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.replicas.RequestRefusedException;
+import dev.hawser.engine.requests.Removed;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Resource;
 import dev.hawser.proof.End;
+import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
@@ -107,6 +109,7 @@ public final class ProofOperations {
         int shard = tenant.shards().shardOf(stream);
         // After a fresh commit, an event that is not here is not anywhere.
         freshCommit(shard);
+        requireKept(tenant, shard, stream, Long.MAX_VALUE);
         Id128 streamKey = UnsequencedAppend.streamKey(tenant.id(), stream);
         long index = await(engine.histories().read(Payer.tenant(tenant.name()), history -> id == null
                 ? history.findVersion(shard, streamKey, wanted)
@@ -124,6 +127,7 @@ public final class ProofOperations {
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + wanted : "event with that id"));
         }
+        requireKept(tenant, shard, stream, index);
         long version = versionIn(sections.get(section), streamKey, wanted, id);
         Operations.reserve(Resource.BYTES,
                 entry.body().weight()
@@ -133,6 +137,19 @@ public final class ProofOperations {
         Receipt receipt = Receipt.of(entry, section, version, checkpoint, evidence);
         EvidenceGatherer.requireHolds(() -> receipt.verify(TrustRoot.ofIssuer(directory.cluster(), evidence)));
         return ReceiptJson.encode(receipt);
+    }
+
+    private void requireKept(Tenant tenant, int shard, String stream, long index) {
+        await(engine.histories().read(Payer.tenant(tenant.name()), history -> {
+            Removed removed = new Removed(history, shard, history.rulings(shard));
+            Reply.Failure refusal = removed.refusal(tenant.id(), stream);
+            if (refusal != null) {
+                throw new RequestRefusedException(refusal);
+            } else if (removed.reason(tenant.id(), stream, index) != null) {
+                throw refusal(ErrorCode.ERASED, "that event has expired");
+            }
+            return true;
+        }));
     }
 
     /** The version of the stream's event with this id or, if that is null, this version; 0 if the section lacks it. */
@@ -202,9 +219,11 @@ public final class ProofOperations {
         }
         Operations.reserveProof();
         return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
+            ExportedEntries exported = new ExportedEntries(history, shard, tenant.id(), covering.position().index());
             long began = System.nanoTime();
             return ExportPage.encode(index -> history.neighboursHeader(shard, index, tenant.id()),
-                    index -> readable(held(history.scan(shard, index), shard), tenant, takesFormat4),
+                    index -> readable(exported.withoutRemoved(held(history.scan(shard, index), shard)), tenant,
+                            takesFormat4),
                     tenant.id(), first, last,
                     () -> System.nanoTime() - began < PAGE_NANOS);
         })));
@@ -231,7 +250,7 @@ public final class ProofOperations {
     /** An earlier release would say that such an entry is damaged. */
     private static List<Entry> readable(List<Entry> entries, Tenant tenant, boolean takesFormat4) {
         if (!takesFormat4 && entries.stream().map(Entry::body)
-                .anyMatch(body -> body.hasFormat4Events() && body.owner().equals(tenant.id()))) {
+                .anyMatch(body -> ExportFile.needsFormat4(body) && body.owner().equals(tenant.id()))) {
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the tenant has events in format 4, which this release of the command cannot export; upgrade the command");
         }

@@ -2,6 +2,7 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
@@ -27,6 +28,11 @@ record MemoryReader(Catalog catalog, StoreReader reader, Index index, LogReader 
         Store.Head head = reader.head(shard, streamKey.high(), streamKey.low(), 0, false);
         require(head.index() != 0);
         return head;
+    }
+
+    @Override
+    public Rulings rulings(int shard) {
+        return found(catalog.replica(shard)).rulings();
     }
 
     @Override
