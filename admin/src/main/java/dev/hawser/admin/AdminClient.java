@@ -145,7 +145,12 @@ public final class AdminClient {
     /** Runs an operation that takes no input on all the nodes at once. */
     public <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation,
             Function<byte[], T> decode) {
-        var ask = askEach(nodes, operation, new byte[0], this::patience);
+        return callEach(nodes, operation, new byte[0], decode);
+    }
+
+    <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation, byte[] body,
+            Function<byte[], T> decode) {
+        var ask = askEach(nodes, operation, body, this::patience);
         return Answers.of(nodes, node -> ask.apply(node).thenApply(decode));
     }
 

@@ -319,7 +319,8 @@ public sealed interface Request {
                 "removals", "access",
                 "credentials",
                 "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",
-                "recovery-directory", "recovery-directory-lacks", "recovery-node-orders", RECEIPT);
+                "recovery-directory", "recovery-directory-lacks", "recovery-node-orders", "wipe", "gone-through",
+                "drop-caches", RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
                 "vouch", "lost-disks", "peer-hints", "bundle-memory",

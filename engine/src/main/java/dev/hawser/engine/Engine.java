@@ -7,6 +7,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.engine.archive.Archiver;
+import dev.hawser.engine.archive.LocalWipe;
 import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
@@ -60,6 +61,7 @@ import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -309,6 +311,11 @@ public final class Engine {
      */
     public CompletableFuture<Void> archiveFlush(int shard) {
         return atReplica(shard, archiver::flush);
+    }
+
+    /** Begins to rid this node's files of each shard's entries through an index, once they are archived. */
+    public CompletableFuture<LocalWipe.Wait> wipe(Map<Integer, Long> through) {
+        return onLoop(() -> archiver.wipe.want(through));
     }
 
     public CompletableFuture<ArchiveReport> archiveReport() {

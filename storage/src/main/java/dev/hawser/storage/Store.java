@@ -14,6 +14,7 @@ import dev.hawser.protocol.quorum.HardState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,12 @@ public interface Store extends StoreReads, AutoCloseable {
 
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);
+
+    /**
+     * Begins to rid the files of all that these shards have trimmed, replaced or dropped by now, unless a wipe is under way.
+     * {@link Trims#goneThrough} shows its end. A restart forgets it.
+     */
+    void wipe(Set<Integer> shards);
 
     /**
      * Replaces the damaged run that this one begins with. Returns false unless its hashes are those indexed, and it

@@ -15,6 +15,12 @@ public interface Trims {
     /** The last index that is trimmed, or 0. Lookups and reads find nothing through it. */
     long trimmed(int shard);
 
+    /** No file of the log holds an entry of the shard through this index, or one that lost its place to any of those. */
+    long goneThrough(int shard);
+
+    /** How much of the log a {@link Store#wipe} has yet to pass. */
+    long bytesToWipe();
+
     /** The last committed entry after which the log has grown by so many bytes; at least {@link #trimmed}. */
     long lastOlderThan(int shard, long bytes);
 

@@ -18,15 +18,19 @@ import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trimming against a model: nothing after a base is lost, whenever the power goes, and the folder stops growing. */
@@ -349,6 +353,77 @@ class TrimTest {
                 ? Batches.control(shard, 1, Batches.origin(shard))
                 : batches.next(shard, log.getLast().end(), 200));
         return log.getLast();
+    }
+
+    /** Whatever the store says is gone must be in no file, after any step and any crash. */
+    @ParameterizedTest
+    @MethodSource("dev.hawser.storage.CrashModelTest#seeds")
+    void aWipeLeavesNoDeadEntryAndSaysSoOnlyThen(long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        SteppedStore s = new SteppedStore(seed);
+        List<SealedBatch> written = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            for (int i = random.nextInt(60); i > 0; i--) {
+                appendOverAnother(s, random.nextInt(SHARDS), written);
+            }
+            int shard = random.nextInt(SHARDS);
+            if (random.nextInt(4) == 0) {
+                s.store.drop(shard);
+                logs.get(shard).clear();
+            } else {
+                trim(s, shard, logs.get(shard).size() - random.nextInt(3));
+            }
+            long through = logs.get(shard).isEmpty() ? 1000 : s.store.trims().trimmed(shard);
+            s.tick(2);
+            markDurable();
+            s.disk.killAfter(random.nextInt(100));
+            s.store.wipe(Set.of(shard));
+            s.tick(random.nextInt(3));
+            s.disk.clearFaults();
+            checkGone(s, written);
+            s.disk.powerLoss();
+            if (random.nextInt(3) == 0) {
+                s.disk.delete(Manifest.FILE);
+            }
+            s.start();
+            checkGone(s, written);
+            check(s);
+            if (random.nextBoolean()) {
+                s.store.wipe(Set.of(shard));
+                s.tick(3);
+                assertTrue(s.store.trims().goneThrough(shard) >= through);
+                s.losePowerAndStart();
+                assertTrue(s.store.trims().goneThrough(shard) >= through);
+                assertEquals(List.of(), s.store.mend(SHARDS));
+                checkGone(s, written);
+                check(s);
+            }
+        }
+    }
+
+    /** Some entries take the place of one that never commits. */
+    private void appendOverAnother(SteppedStore s, int shard, List<SealedBatch> written) {
+        List<SealedBatch> log = logs.get(shard);
+        if (log.isEmpty()) {
+            append(s, shard);
+        }
+        do {
+            written.add(batches.next(shard, log.getLast().end(), 100));
+            s.store.append(written.getLast());
+        } while (random.nextInt(10) == 0);
+        log.add(written.getLast());
+        s.store.commit(shard, log.size());
+    }
+
+    private static void checkGone(SteppedStore s, List<SealedBatch> written) {
+        String files = s.disk.names().stream()
+                .map(name -> new String(s.disk.contents(name), StandardCharsets.ISO_8859_1))
+                .collect(Collectors.joining());
+        for (SealedBatch batch : written) {
+            assertFalse(batch.firstIndex() <= s.store.trims().goneThrough(batch.shard())
+                    && files.contains(new String(SteppedStore.payload(batch), StandardCharsets.ISO_8859_1)),
+                    "entry " + batch.firstIndex() + " of shard " + batch.shard());
+        }
     }
 
     private void append(SteppedStore s, int shard) {

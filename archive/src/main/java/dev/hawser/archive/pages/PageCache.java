@@ -78,6 +78,11 @@ public final class PageCache {
         reserved -= fewer;
     }
 
+    public synchronized void clear() {
+        held.clear();
+        bytes = 0;
+    }
+
     synchronized void remove(Object key) {
         Held gone = held.remove(key);
         bytes -= gone == null ? 0 : gone.bytes;

@@ -66,6 +66,7 @@ public final class Archiver {
     /** What an entry counts for in the lag until it has been measured: about that of one small event. */
     private static final long UNMEASURED_BYTES = 256;
 
+    public final LocalWipe wipe;
     private final Loop loop;
     private final ShardSet shards;
     private final Proofs proofs;
@@ -93,6 +94,7 @@ public final class Archiver {
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
         scrubber = new Scrubber(shards, publisher, lostObjects, lanes.scrubs);
         trimming = new TrimSchedule(shards, proofs, publisher, lostObjects, scrubber, lanes);
+        wipe = new LocalWipe(shards, trimming);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
         outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
     }
@@ -173,6 +175,7 @@ public final class Archiver {
         shards.histories.health.eachSecond();
         lanes.eachSecond();
         trimming.eachSecond();
+        wipe.eachSecond();
         outdated.eachSecond();
         directory.proceed();
         led.entrySet().removeIf(each -> {

@@ -53,9 +53,14 @@ final class BaseInstaller {
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
     private @Nullable List<Runnable> held;
     private boolean sweeping;
+    /** Since the start, and since the last drop. */
+    private boolean hasSwept;
     private long mostLeafBytes;
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
+    private long changes;
+    /** By shard, how far a replica was trimmed at the last sweep, if it has taken a base since. */
+    private final Map<Integer, Long> unswept = new HashMap<>();
 
     BaseInstaller(ShardSet set, Publisher publisher, LostObjects lostObjects, ReadBackIndex readBack, Lanes lanes) {
         this.set = set;
@@ -187,7 +192,13 @@ final class BaseInstaller {
         }
     }
 
+    /** No copy of heads is left of a base that was given up, and that ends before this index. */
+    long sweptThrough(int shard) {
+        return hasSwept ? unswept.getOrDefault(shard, Long.MAX_VALUE) : 0;
+    }
+
     private void rebase(StoredBase base) {
+        unswept.putIfAbsent(base.base().shard(), loop.store.trims().trimmed(base.base().shard()));
         loop.store.rebase(base);
         sweepAfterSync();
     }
@@ -195,6 +206,7 @@ final class BaseInstaller {
     /** A sweep waits for no other write, since a full disk takes none until the next base makes room. */
     private void sweepAfterSync() {
         unsynced++;
+        changes++;
         set.host.afterSync(() -> {
             unsynced--;
             sweepWhenIdle();
@@ -243,9 +255,14 @@ final class BaseInstaller {
         if (waiting != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()
                 && peers.isIdle()) {
             sweeping = true;
+            long changesBefore = changes;
             loop.offload(this::sweep, swept -> {
                 sweeping = false;
-                sweepDue = !swept;
+                sweepDue = !swept || changes != changesBefore;
+                if (!sweepDue) {
+                    hasSwept = true;
+                    unswept.clear();
+                }
                 held = null;
                 waiting.forEach(Runnable::run);
             });
@@ -259,6 +276,7 @@ final class BaseInstaller {
         sweepDue |= most < mostLeafBytes;
         mostLeafBytes = most;
         if (droppedAny) {
+            hasSwept = false;
             sweepAfterSync();
         }
         if (held == null && (sweepDue || droppedAny)) {

@@ -44,7 +44,7 @@ final class TrimSchedule {
     private final Map<Integer, Long> trimmedUnder = new HashMap<>();
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
-    private int hosted;
+    private long deletions;
 
     TrimSchedule(ShardSet set, Proofs proofs, Publisher publisher, LostObjects lostObjects, Scrubber scrubber,
             Lanes lanes) {
@@ -106,8 +106,8 @@ final class TrimSchedule {
             set.all().stream().filter(shard -> shard.replica.leads())
                     .forEach(shard -> fullMembers(shard).forEach(node -> offers.offerNewest(shard, node)));
         }
-        installer.eachSecond(set.all().size() < hosted);
-        hosted = set.all().size();
+        installer.eachSecond(set.deletions() > deletions);
+        deletions = set.deletions();
         if (!looking) {
             List<HostedShard> next = set.all().stream().filter(shard -> shard.id > lookedThrough)
                     .sorted(Comparator.comparingInt(shard -> shard.id)).limit(SHARDS_A_SECOND)

@@ -117,6 +117,12 @@ public final class Histories {
         return failure;
     }
 
+    /** After a purge, since a page may hold removed events beside others. */
+    public void dropCaches() {
+        indexPages.clear();
+        volumePages.clear();
+    }
+
     public void tick() {
         deadlines.tick();
     }

@@ -54,6 +54,7 @@ public final class ShardSet implements ShardsView {
     private List<NodeEntry> auditedNodes = List.of();
     private BooleanSupplier logsNeeded = () -> false;
     private boolean ledRecovered;
+    private long deletions;
     private volatile boolean anyRecovered;
 
     public ShardSet(Loop loop, ShardTable hosted, FailureDetector failureDetector, ReplicaHost host, Repairs repairs,
@@ -155,6 +156,12 @@ public final class ShardSet implements ShardsView {
     void delete(HostedShard shard) {
         shard.drop();
         loop.store.drop(shard.id);
+        deletions++;
+    }
+
+    /** How many replicas' logs this process has deleted. */
+    public long deletions() {
+        return deletions;
     }
 
     /** For a replica whose log is false. It is then as one whose disk was lost. */

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -222,6 +223,11 @@ public final class WatchedStore implements Store {
     @Override
     public Trims trims() {
         return store.trims();
+    }
+
+    @Override
+    public void wipe(Set<Integer> shards) {
+        store.wipe(shards);
     }
 
     @Override

@@ -22,10 +22,11 @@ public final class Catalog {
     /** The catalog after all records below {@code address}, which is the start of a group. */
     public record Image(long address, int nextIncarnation, List<StoredReplica.Image> replicas,
             List<Long> directoryRecords,
-            GarbageEstimator.Image garbageEstimator) {
+            GarbageEstimator.Image garbageEstimator, Residue.Image residue) {
         public static Image empty(StoreSettings settings) {
             return new Image(0, 1, List.of(), List.of(),
-                    new GarbageEstimator.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, 0, new int[0]));
+                    new GarbageEstimator.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, 0, new int[0]),
+                    Residue.Image.EMPTY);
         }
 
         /** Spares all but what had been dropped or trimmed by then. */
@@ -39,6 +40,7 @@ public final class Catalog {
         void write(WireWriter out) {
             out.number(address).number(nextIncarnation).list(replicas, StoredReplica.Image::write);
             garbageEstimator.write(out.list(directoryRecords, (directoryRecord, to) -> to.number(directoryRecord)));
+            residue.write(out);
         }
 
         /** {@code earlier} says that a release before streams' names and trimming wrote it. */
@@ -46,13 +48,15 @@ public final class Catalog {
                 Function<WireReader, BatchSummary> batches) {
             return new Image(in.number(), in.smallNumber(),
                     in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier, hasRulings, batches)),
-                    in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in, earlier));
+                    in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in, earlier),
+                    hasRulings ? Residue.Image.read(in) : Residue.Image.UNKNOWN);
         }
     }
 
     public final Hash cluster;
     public final GarbageEstimator garbageEstimator;
     public final PendingRuns pendingRuns;
+    public final Residue residue;
     /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
     private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
@@ -62,6 +66,7 @@ public final class Catalog {
     public Catalog(Hash cluster, Image image, StoreSettings settings) {
         pendingRuns = new PendingRuns(settings.runSummaryBytes());
         this.cluster = cluster;
+        residue = new Residue(image.residue);
         garbageEstimator = new GarbageEstimator(image.garbageEstimator);
         directoryRecords = new ArrayList<>(image.directoryRecords);
         nextIncarnation = image.nextIncarnation;
@@ -70,7 +75,7 @@ public final class Catalog {
 
     public synchronized Image image(long address) {
         return new Image(address, nextIncarnation, replicas().stream().map(StoredReplica::image).toList(),
-                new ArrayList<>(directoryRecords), garbageEstimator.image());
+                new ArrayList<>(directoryRecords), garbageEstimator.image(), residue.image());
     }
 
     @Nullable
@@ -134,11 +139,16 @@ public final class Catalog {
     }
 
     private void addSlot(StoredReplica replica, int slot, long end) {
+        if (!replica.hasTakenEntries) {
+            replica.hasTakenEntries = true;
+            residue.holdsAfter(replica.shard, replica.committedIndex());
+        }
         pendingRuns.claimed(slot, garbageEstimator.count(), garbageEstimator.claim(end, replica.incarnation));
         replica.add(slot, garbageEstimator);
     }
 
     public void lostData() {
+        residue.holdsAnything();
         replicas().forEach(StoredReplica::lostData);
     }
 

@@ -36,6 +36,7 @@ public final class Indexer {
     private LiveRows liveRows = new LiveRows(0, Backlog.NONE);
     private volatile long manifestAddress;
     private volatile boolean writing;
+    private volatile Residue.Image savedResidue = Residue.Image.UNKNOWN;
     /** Null once the index has no backlog. */
     private @Nullable IndexBackfill backfill;
 
@@ -57,6 +58,7 @@ public final class Indexer {
     private void adopt(Manifest manifest) {
         manifestTables = manifest.tables();
         liveRows = manifest.catalog().liveRows(manifest.backlog());
+        savedResidue = manifest.catalog().residue();
         manifestAddress = manifest.catalog().address();
     }
 
@@ -72,6 +74,10 @@ public final class Indexer {
     /** Whether the oldest frozen memtable is yet to be begun, which the next sync may allow. */
     private boolean awaitsSync() {
         return hasFrozen() && !writing;
+    }
+
+    public Residue.Image savedResidue() {
+        return savedResidue;
     }
 
     /** A restart replays nothing below this. */

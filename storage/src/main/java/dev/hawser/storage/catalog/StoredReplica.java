@@ -105,6 +105,8 @@ public final class StoredReplica extends TailSlots {
     /** The highest commit that the log records. */
     public long loggedCommit;
     public long commitAtLastTick;
+    /** In this process. */
+    boolean hasTakenEntries;
     /** As a start would report it, so that it can be written again if its record is damaged. */
     public HardState hardState = HardState.LOST;
 

@@ -40,6 +40,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class LogStore implements Store {
         lookups = new Lookups(reader, index, this, true);
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, state, settings);
-        trims = LogTrims.open(disk, state, files, log, catalog, reader, settings);
+        trims = LogTrims.open(disk, state, files, log, catalog, reader, background.wiper, settings);
         synced = log.synced();
         recordWriter.open(recovery);
     }
@@ -189,6 +190,13 @@ public final class LogStore implements Store {
     @Override
     public void drop(int shard) {
         recordWriter.drop(shard);
+    }
+
+    @Override
+    public void wipe(Set<Integer> shards) {
+        if (!shards.isEmpty() && background.wiper.isIdle() && health() == Health.OK) {
+            recordWriter.beginWipe(shards);
+        }
     }
 
     @Override

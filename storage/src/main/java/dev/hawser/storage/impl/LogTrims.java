@@ -14,6 +14,7 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.Segment;
+import dev.hawser.storage.maintenance.Wiper;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** See {@link Trims}. */
 record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog,
-        StoreReader reader, SlotFile filters) implements Trims {
+        StoreReader reader, Wiper wiper, SlotFile filters) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
     private static final int FILTER_PARTS = 16;
 
     static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
-            StoreSettings settings) throws IOException {
-        return new LogTrims(disk, state, files, log, catalog, reader, new SlotFile(disk, state, "filters",
+            Wiper wiper, StoreSettings settings) throws IOException {
+        return new LogTrims(disk, state, files, log, catalog, reader, wiper, new SlotFile(disk, state, "filters",
                 Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)));
     }
 
@@ -43,6 +44,16 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     public long trimmed(int shard) {
         StoredReplica replica = catalog.replica(shard);
         return replica == null ? 0 : replica.trimmedIndex();
+    }
+
+    @Override
+    public long goneThrough(int shard) {
+        return wiper.goneThrough(shard);
+    }
+
+    @Override
+    public long bytesToWipe() {
+        return wiper.bytesLeft();
     }
 
     @Override

@@ -136,6 +136,11 @@ public final class LogFiles {
         return disk.blockBytes() + address - segment.base();
     }
 
+    /** Of a segment that another follows. A crash can leave its file uncut, with part of a group that never became durable. */
+    public boolean mayHaveTornEnd(Segment segment) {
+        return !segment.isCompacted() && segment.fileBytes() > offset(segment, nextBase(segment.base()));
+    }
+
     /** The segments below an address, each with the size below which its file must have been cut. */
     public List<Segment> inventory(long end) {
         List<Segment> inventory = new ArrayList<>();

@@ -39,6 +39,7 @@ public final class Background {
 
     public final Compactor compactor;
     public final Mender mender;
+    public final Wiper wiper;
     private final Disk disk;
     private final DiskState state;
     private final Indexer indexer;
@@ -60,14 +61,15 @@ public final class Background {
         patches = files.patches();
         this.log = log;
         mender = new Mender(disk, files, log, recovered, this::wake);
-        compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
+        wiper = new Wiper(disk, files, log, recovered, settings, mender);
+        compactor = new Compactor(disk, files, log, recovered, state, settings, mender, wiper);
         scrubber = new Scrubber(disk, files, log, settings, mender);
         backfiller = new Backfiller(log, recovered, mender);
         jobs = List.of(new Job(() -> indexer.writeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
                 new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
                 new Job(() -> indexer.mergeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
                 new Job(() -> Urgency.INDEX, indexer::residentStep), new Job(() -> Urgency.REDUNDANCY, mender::step),
-                new Job(this::urgencyOfCompaction, compactor::step),
+                new Job(this::urgencyOfCompaction, compactor::step), new Job(() -> Urgency.MOVE, wiper::step),
                 new Job(() -> Urgency.MOVE, backfiller::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);
     }

@@ -2,14 +2,12 @@ package dev.hawser.storage.maintenance;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.storage.StoreSettings;
-import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.GarbageEstimator;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
-import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogRecord;
@@ -50,6 +48,8 @@ public final class Compactor {
     private final DiskState state;
     private final StoreSettings settings;
     private final Mender mender;
+    private final Wiper wiper;
+    private final LiveRecords liveRecords;
     private @Nullable ReadWindow window;
     private @Nullable Job job;
     /** Choosing looks at every segment, so after a look that finds nothing it waits for a tick. */
@@ -63,7 +63,7 @@ public final class Compactor {
     private volatile boolean wantsManifest;
 
     Compactor(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
-            Mender mender) {
+            Mender mender, Wiper wiper) {
         this.disk = disk;
         this.files = files;
         this.log = log;
@@ -72,6 +72,8 @@ public final class Compactor {
         this.state = state;
         this.settings = settings;
         this.mender = mender;
+        this.wiper = wiper;
+        liveRecords = new LiveRecords(catalog, indexer.index);
     }
 
     void onTick() {
@@ -99,6 +101,10 @@ public final class Compactor {
         if (job == null && mayChoose) {
             job = choose();
         }
+        Segment unwiped = job == null ? wiper.nextToRewrite() : null;
+        if (unwiped != null) {
+            job = jobFor(unwiped);
+        }
         Job current = job;
         if (current == null) {
             mayChoose = false;
@@ -122,8 +128,7 @@ public final class Compactor {
         if (patched != null) {
             return new Job(List.of(patched), List.of(), false);
         }
-        Map<Integer, Long> live = catalog.replicas().stream()
-                .collect(Collectors.toMap(replica -> replica.incarnation, replica -> replica.start().address()));
+        Map<Integer, Long> live = firstAddresses();
         List<Segment> segments = files.segments();
         for (Segment segment : segments) {
             long end = files.nextBase(segment.base());
@@ -139,11 +144,22 @@ public final class Compactor {
                 }
                 return null;
             }
-            ripening.remove(segment.base());
-            boolean trims = live.values().stream().anyMatch(address -> address != StoredReplica.NOWHERE);
-            return new Job(trims ? withRemains(segments, segment) : List.of(segment), census.dead(), trims);
+            return jobFor(segment);
         }
         return null;
+    }
+
+    private Map<Integer, Long> firstAddresses() {
+        return catalog.replicas().stream()
+                .collect(Collectors.toMap(replica -> replica.incarnation, replica -> replica.start().address()));
+    }
+
+    private Job jobFor(Segment segment) throws IOException {
+        ripening.remove(segment.base());
+        Map<Integer, Long> live = firstAddresses();
+        boolean trims = live.values().stream().anyMatch(address -> address != StoredReplica.NOWHERE);
+        return new Job(trims ? withRemains(files.segments(), segment) : List.of(segment),
+                catalog.garbageEstimator.census(segment.base(), files.nextBase(segment.base()), live).dead(), trims);
     }
 
     private boolean isWorthIt(Segment segment, GarbageEstimator.Census census) {
@@ -295,12 +311,11 @@ public final class Compactor {
         }
 
         private boolean holesAreFilled() {
-            LiveRecords live = new LiveRecords(catalog, indexer.index);
             return mender.isRestatedBelow(end)
-                    && live.directoryRecords(holes, 0, end).stream().map(catalog::directoryRecordAddress)
+                    && liveRecords.directoryRecords(holes, 0, end).stream().map(catalog::directoryRecordAddress)
                             .allMatch(filled::contains)
                     && catalog.replicas().stream()
-                            .flatMap(replica -> live.runs(replica, holes, 0, Long.MAX_VALUE).stream())
+                            .flatMap(replica -> liveRecords.runs(replica, holes, 0, Long.MAX_VALUE).stream())
                             .allMatch(run -> filled.contains(run.address()));
         }
 
@@ -338,8 +353,7 @@ public final class Compactor {
             if (!record.kind().holdsEntries()) {
                 return replica.trimmedIndex() == 0 || !isSuperseded(record, replica);
             }
-            Location location = replica.locate(BatchCodec.firstIndex(record), indexer.index);
-            return location != null && location.address() == record.address();
+            return liveRecords.holds(record);
         }
 
         /** Without trimming these are few beside the entries. With it they would be all that grows. */

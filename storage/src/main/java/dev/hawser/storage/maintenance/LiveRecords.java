@@ -1,9 +1,11 @@
 package dev.hawser.storage.maintenance;
 
+import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +13,15 @@ import java.util.stream.IntStream;
 /** Says what is stored at some addresses without reading them, which is how damaged bytes get a name. */
 record LiveRecords(Catalog catalog, Index index) {
     record Run(int shard, long firstIndex, long address) {}
+
+    /** Whether a record's entries are in a replica's log. */
+    boolean holds(LogRecord record) {
+        StoredReplica replica = catalog.replica(record.shard());
+        Location location = replica == null || replica.incarnation != record.incarnation()
+                ? null
+                : replica.locate(BatchCodec.firstIndex(record), index);
+        return location != null && location.address() == record.address();
+    }
 
     /** A replica's runs at those of the addresses that lie between {@code from} and {@code to}. */
     List<Run> runs(StoredReplica replica, AddressRanges addresses, long from, long to) {

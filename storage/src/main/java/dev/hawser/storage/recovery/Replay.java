@@ -49,6 +49,8 @@ final class Replay {
                 BatchCodec.Decoded decoded = unlessSpoilt(record);
                 if (decoded != null) {
                     run(record, decoded);
+                } else {
+                    catalog.residue.holdsAfter(record.shard(), 0);
                 }
             }
             case PROMISE -> replica(record).savedHardState(record.address());
@@ -81,6 +83,7 @@ final class Replay {
             catalog.add(replica, decoded.isCopied() ? catalog.pendingRuns.fit(batch) : batch, end);
         } else {
             unlinked.add(replica.incarnation);
+            catalog.residue.holdsAfter(replica.shard, 0);
             catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);
         }
     }
@@ -92,6 +95,7 @@ final class Replay {
         missedRuns |= unlinked.contains(replica.incarnation);
         if (stored.trimmed().index() >= replica.trimmedIndex()) {
             replica.rebase(stored, record.address(), index);
+            catalog.residue.holdsAfter(replica.shard, replica.trimmedIndex());
         }
     }
 

@@ -25,6 +25,8 @@ import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.wire.WireWriter;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Turns writes into log records, and keeps the catalog and the memtable in step. For the event loop. */
@@ -220,6 +222,7 @@ public final class RecordWriter {
         trimmedSinceFreeze += Math.max(1, stored.trimmed().index() - replica.trimmedIndex());
         ticksSinceTrim = 0;
         logBase(replica, stored);
+        catalog.residue.holdsAfter(replica.shard, replica.trimmedIndex());
     }
 
     private void logBase(StoredReplica replica, StoredBase stored) {
@@ -269,6 +272,21 @@ public final class RecordWriter {
         background.mender.restated(from, frozenAt);
     }
 
+    /** The segment that is being written is never compacted, so this begins another, with records that say nothing new. */
+    public void beginWipe(Set<Integer> shards) {
+        long end = log.beginSegment();
+        for (int shard : new TreeSet<>(shards)) {
+            StoredReplica replica = catalog.replica(shard);
+            if (replica == null) {
+                log.append(begin(), LogRecord.Kind.DROP, shard, 0, 0);
+            } else {
+                logCommit(replica);
+            }
+        }
+        freeze(null);
+        background.wiper.begin(shards, end);
+    }
+
     public void tick() {
         for (StoredReplica replica : catalog.replicas()) {
             // A busy shard's next run carries its commit, so only one that has waited a whole tick needs a record.
@@ -281,7 +299,7 @@ public final class RecordWriter {
         boolean trimsHavePaused = ++ticksSinceTrim > QUIET_TICKS && trimmedSinceFreeze > settings.memtableEvents() / 8;
         boolean freesIndex = (trimsHavePaused || (trimmedSinceFreeze > 0 && state.isShortOfSpace()))
                 && !indexer.hasFrozen();
-        if (background.compactor.takeManifestRequest() || freesIndex
+        if (background.compactor.takeManifestRequest() || background.wiper.takeManifestRequest() || freesIndex
                 || log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);
         }

@@ -1,0 +1,154 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.VOLUME;
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Request;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node says that entries are gone only while none of its files has them, and gives up none that the archive lacks. */
+class WipesTest {
+    private static final String MARKER = "jane.doe@example.org";
+
+    @Test
+    void entriesLeaveEveryDiskAndAreReadFromTheArchive() {
+        playKeeping((s, archivist) -> {
+            long through = mark(s);
+            assertTrue(members(s).stream().allMatch(WipesTest::hasMarker));
+            archivist.flushAll();
+            wipe(s, through, s.nodes);
+            Archiving.restart(s, s.nodes);
+            assertTrue(s.nodes.stream().allMatch(node -> isGone(node, through)));
+            assertEquals(11, s.read(s.a, null).events().size());
+        });
+    }
+
+    @Test
+    void nothingGoesThatTheArchiveCannotGiveBack() {
+        playKeeping((s, archivist) -> {
+            long through = mark(s);
+            assertStays(s, through);
+            archivist.flushAll();
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            assertStays(s, through);
+            s.world.archive.heal();
+            wipe(s, through, s.nodes);
+        });
+    }
+
+    @Test
+    void formerMembersAndDeposedLeadersGiveUpTheirsToo() {
+        playKeeping((s, archivist) -> {
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            s.isolate(s.a);
+            s.send(s.a, marked(s, 0));
+            s.leader(List.of(s.b, s.c));
+            s.assume(hasMarker(s.a));
+            s.network.heal();
+            commit(s, s.newAppend());
+            long through = lastEvent(s);
+            archivist.flushAll();
+            s.moveAndWait(s.b, s.c, s.d);
+            assertTrue(hasMarker(s.a));
+            wipe(s, through, s.nodes);
+        });
+    }
+
+    @Test
+    void powerMayFailAtAnyMoment() {
+        playKeeping((s, archivist) -> {
+            long through = mark(s);
+            archivist.flushAll();
+            for (long millis = 100; !isGone(s.b, through); millis += 150) {
+                assertTrue(millis < 20_000);
+                ask(s.b, through);
+                s.run(millis * MILLI);
+                s.b.cutPower();
+                s.b.start();
+                s.settle();
+            }
+            assertFalse(hasMarker(s.b));
+        });
+    }
+
+    @Test
+    void anOldDiskAndACopyFromANodeThatWasNotWipedAreNotCalledGone() {
+        playKeeping((s, archivist) -> {
+            long through = mark(s);
+            archivist.flushAll();
+            wipe(s, through, List.of(s.d));
+            s.moveAndWait(s.a, s.b, s.d);
+            assertTrue(hasMarker(s.d));
+            assertFalse(isGone(s.d, through));
+            SimulatedDisk backup = s.b.disk.copy();
+            wipe(s, through, s.nodes);
+            s.b.restore(backup);
+            s.b.start();
+            s.recover();
+            assertFalse(isGone(s.b, through) && hasMarker(s.b));
+            wipe(s, through, s.nodes);
+        });
+    }
+
+    private static Request.Append marked(Stage s, int number) {
+        return new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
+                List.of(Event.binary("m" + number, "", MARKER.getBytes(ISO_8859_1))));
+    }
+
+    private static long mark(Stage s) {
+        IntStream.range(0, 10).forEach(number -> commit(s, marked(s, number)));
+        s.settle();
+        return lastEvent(s);
+    }
+
+    private static long lastEvent(Stage s) {
+        return s.world.history.log(0).reversed().stream().map(fact -> fact.entry)
+                .filter(entry -> !entry.events().isEmpty()).findFirst().orElseThrow().index();
+    }
+
+    private static void ask(Machine node, long through) {
+        var _ = node.boot().engine().wipe(Map.of(0, through));
+    }
+
+    private static void assertStays(Stage s, long through) {
+        s.nodes.forEach(node -> ask(node, through));
+        s.never(15 * SECOND, "a member says that it is gone",
+                () -> members(s).stream().anyMatch(node -> isGone(node, through)));
+        assertTrue(members(s).stream().allMatch(WipesTest::hasMarker));
+    }
+
+    private static void wipe(Stage s, long through, List<Machine> nodes) {
+        nodes.forEach(node -> ask(node, through));
+        List<Machine> left = new ArrayList<>(nodes);
+        s.within(90 * SECOND, "all is gone", () -> {
+            List<Machine> done = left.stream().filter(node -> isGone(node, through)).toList();
+            assertEquals(List.of(), done.stream().filter(WipesTest::hasMarker).toList());
+            left.removeAll(done);
+            return left.isEmpty();
+        });
+    }
+
+    private static boolean isGone(Machine node, long through) {
+        return node.boot().store().trims().goneThrough(0) >= through;
+    }
+
+    private static boolean hasMarker(Machine node) {
+        return node.disk.names().stream()
+                .anyMatch(name -> new String(node.disk.contents(name), ISO_8859_1).contains(MARKER));
+    }
+}
