@@ -19,11 +19,11 @@ import java.util.stream.Stream;
  *
  * @param index the order's
  * @param node the one concerned, or 0
- * @param subject its address, the archive's, or the tenant
+ * @param subject its address, the archive's, the tenant, or what was ordered
  */
 public record Exposure(long index, Kind kind, int node, String subject) {
     public enum Kind {
-        MOVED_NODE, RESTORED_NODE, ARCHIVE, UNFREEZE
+        MOVED_NODE, RESTORED_NODE, ARCHIVE, UNFREEZE, REMOVAL
     }
 
     /** Those of the directory's entries up to {@code through}, from where they were asked for. */
@@ -56,6 +56,10 @@ public record Exposure(long index, Kind kind, int node, String subject) {
             case Change.SetArchive c -> Stream.of(new Exposure(index, Kind.ARCHIVE, 0, c.location().toString()));
             case Change.SetFrozen c ->
                 c.frozen() ? Stream.empty() : Stream.of(new Exposure(index, Kind.UNFREEZE, 0, c.tenant()));
+            case Change.SetRetention _,Change.ReleaseHold _,Change.DeleteTenant _ ->
+                Stream.of(new Exposure(index, Kind.REMOVAL, 0, change.summary()));
+            // These only keep events.
+            case Change.PlaceHold _,Change.ClearRetention _ -> Stream.empty();
             // The directory lists these as grants.
             case Change.IssueCredential _,Change.AddNode _ -> Stream.empty();
             // These end with their authority, and a recovery fails if it is not the newest.

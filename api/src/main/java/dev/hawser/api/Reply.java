@@ -63,6 +63,20 @@ public sealed interface Reply {
         }
     }
 
+    /**
+     * A stream's removal has committed.
+     *
+     * @param token makes a later read find the stream erased
+     * @param hadEvents false if the stream was empty, or already erased
+     * @param duplicate whether it was already erased
+     */
+    record Erased(String token, boolean hadEvents, boolean duplicate) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(21).string(token).bool(hadEvents).bool(duplicate);
+        }
+    }
+
     /** For each append of a batch, in its order, an {@link Appended} or a {@link Failure}. */
     record Batch(List<Reply> results) implements Reply {
         /** Whether every append is committed. */
@@ -446,6 +460,7 @@ public sealed interface Reply {
             case 9 -> Streams.read(in);
             case 17 -> Atomic.read(in, unknown);
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
+            case 21 -> new Erased(in.string(), in.bool(), in.bool());
             case 22 -> new Usage(in.number(), in.number(), in.number(), in.number());
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));

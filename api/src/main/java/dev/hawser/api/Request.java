@@ -17,7 +17,7 @@ public sealed interface Request {
         write(out, key());
     }
 
-    /** Adds events to one shard of a tenant, at that shard's leader. Their ids make it safe to send again. */
+    /** Changes one shard of a tenant, at that shard's leader. It is safe to send again, since events have ids. */
     sealed interface Write extends Request {
         String tenant();
 
@@ -101,6 +101,27 @@ public sealed interface Request {
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(18).string(shown).string(tenant).list(appends, StreamAppend::write);
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.Erased}: removes every event of a stream, and closes it for good.
+     *
+     * @param order null until the client signs the request, as it sends it
+     */
+    record Erase(String key, String tenant, String stream, @Nullable EraseOrder order) implements Write {
+        public Erase(String key, String tenant, String stream) {
+            this(key, tenant, stream, null);
+        }
+
+        @Override
+        public List<StreamAppend> appends() {
+            return List.of();
+        }
+
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(21).string(shown).string(tenant).string(stream).optional(order, EraseOrder::write);
         }
     }
 
@@ -398,6 +419,7 @@ public sealed interface Request {
             case 18 -> readSeveral(in, false);
             case 19 -> Read.byId(in.string(), in.string(), in.string(), in.string(), in.optional(WireReader::string));
             case 20 -> Feed.read(in, false);
+            case 21 -> new Erase(in.string(), in.string(), in.string(), in.optional(EraseOrder::read));
             case 22 -> new Usage(in.string(), in.string(), in.smallNumber());
             default -> null;
         };

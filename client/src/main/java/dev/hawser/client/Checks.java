@@ -45,6 +45,8 @@ final class Checks {
             for (int i = 0; i < atomic.appends().size() && problem == null && !parsed; i++) {
                 problem = jsonProblem(atomic.appends().get(i).events());
             }
+        } else if (request instanceof Request.Erase erase) {
+            problem = either(name("tenant name", erase.tenant()), name("stream name", erase.stream()));
         } else if (request instanceof Request.Read read) {
             if (read.token() != null && read.token().length() > TEXT_CHARS) {
                 return Reply.Failure.of(ErrorCode.BAD_TOKEN, "the token is too long to be a commit token");

@@ -210,7 +210,10 @@ final class NodeChannel implements NodeConnection.Listener {
             call.attempts++;
             unanswered.put(call.id, call);
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
-            open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
+            Request signed = call.outgoing instanceof Request.Erase erase
+                    ? Passes.sign(erase, open.node().cluster(), io.wallMillis())
+                    : call.outgoing;
+            open.send(call.id, signed, passes.toShow(call.request.key(), open.node()));
         }
     }
 

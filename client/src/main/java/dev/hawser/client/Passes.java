@@ -1,7 +1,9 @@
 package dev.hawser.client;
 
+import dev.hawser.api.EraseOrder;
 import dev.hawser.api.Key;
 import dev.hawser.api.Pass;
+import dev.hawser.api.Request;
 import dev.hawser.transport.Identity;
 import dev.hawser.wire.Memo;
 import java.security.SecureRandom;
@@ -44,6 +46,18 @@ public final class Passes {
             made.put(wanted, pass);
         }
         return pass;
+    }
+
+    /** The request with its key's order. It is left as it is if it has one, or if its key cannot sign. */
+    public static Request.Erase sign(Request.Erase erase, String cluster, long nowMillis) {
+        Key key = Key.parse(erase.key());
+        if (key == null || erase.order() != null) {
+            return erase;
+        }
+        EraseOrder order = EraseOrder.blank(key, nowMillis);
+        byte[] digest = order.digest(cluster, erase.tenant(), erase.stream());
+        Ed25519.sign(key.seed(), 0, digest, 0, digest.length, order.signature(), 0);
+        return new Request.Erase(erase.key(), erase.tenant(), erase.stream(), order);
     }
 
     private static Pass sign(Key key, Identity node) {

@@ -120,6 +120,7 @@ final class PendingCall {
                         && results.results().size() == batch.appends().size())
                 || (request instanceof Request.Atomic atomic && reply instanceof Reply.Atomic done
                         && done.versions().size() == atomic.appends().size())
+                || (request instanceof Request.Erase && reply instanceof Reply.Erased)
                 || (request instanceof Request.Read && reply instanceof Reply.Page)
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
                 || (request instanceof Request.Streams && reply instanceof Reply.Streams)

@@ -2,8 +2,11 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
@@ -90,11 +93,8 @@ final class Leader implements Role {
                     : schedule.next();
             boolean changes = opening || !configuration.equals(log.configuration());
             if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
-                if (row.head.index() > log.lastIndex()) {
-                    // Seals are delivered in the order in which they were asked for.
-                    replica.members().close();
-                }
-                seal(row.next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
+                lastControlIndex = proposeAlone(
+                        new ControlEntry(configuration, host.membership().version(), proof, archived)).index();
             }
         }
     }
@@ -105,7 +105,7 @@ final class Leader implements Role {
     }
 
     void mark(long index) {
-        markFrom = index;
+        markFrom = Math.max(markFrom, index);
         reviewConfiguration();
     }
 
@@ -119,18 +119,33 @@ final class Leader implements Role {
         return fits;
     }
 
-    private void seal(Entry control) {
-        lastControlIndex = control.index();
-        host.seal(control.hash(), seal -> {
+    /** See {@link Replica#propose}. */
+    @Nullable
+    LogPosition propose(RulingEntry ruling) {
+        return takesProposals() && lastControlIndex <= log.lastIndex()
+                && AppendRules.isApproved(log.activeConfiguration(), ruling) ? proposeAlone(ruling) : null;
+    }
+
+    private LogPosition proposeAlone(Body body) {
+        if (row.head.index() > log.lastIndex()) {
+            // Seals are delivered in the order in which they were asked for.
+            replica.members().close();
+        }
+        seal(row.next(body));
+        return row.head;
+    }
+
+    private void seal(Entry entry) {
+        host.seal(entry.hash(), seal -> {
             if (!equals(replica.role())) {
                 return;
             }
-            SealedBatch batch = new SealedBatch(List.of(control), seal);
+            SealedBatch batch = new SealedBatch(List.of(entry), seal);
             replica.append(batch);
             matchProgressToConfiguration();
             Message.Append append = new Message.Append(replica.shard, replica.term(), List.of(batch));
             for (Progress progress : progresses) {
-                if (progress.offer(control.index())) {
+                if (progress.offer(entry.index())) {
                     host.send(progress.node, append);
                 }
             }

@@ -9,6 +9,7 @@ import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -409,6 +410,11 @@ public final class Replica {
     /** See {@link Row#takesProposals()}. */
     public boolean takesProposals() {
         return row.takesProposals;
+    }
+
+    /** Has a leader give a ruling its place. Returns null unless its approvals are enough at that place. */
+    public @Nullable LogPosition propose(RulingEntry ruling) {
+        return role instanceof Leader leading ? leading.propose(ruling) : null;
     }
 
     /** Has a leader commit the certificate, if it still follows the newest and its signers are still in force. */

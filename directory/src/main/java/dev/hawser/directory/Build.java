@@ -42,12 +42,13 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {
         if (changeOrRecord instanceof Change.IssueCredential(Credential issued)) {
-            if (issued.access() == Access.CONSUME || issued.expires() != null) {
+            if (issued.access() == Access.CONSUME || issued.expires() != null || issued.erases()) {
                 return FOURTH_LEVEL;
             }
             return issued.access().isRole() ? SECOND_LEVEL : FIRST_LEVEL;
         }
-        if (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty()) {
+        if (changeOrRecord instanceof Change.OfRules
+                || (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty())) {
             return FOURTH_LEVEL;
         }
         return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);

@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.accounts.NarrowTenants;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
@@ -337,6 +338,10 @@ public final class Directory implements Membership {
     /** Oldest first. */
     public List<Tenant> tenants() {
         return stateMachine.accounts.tenants.values();
+    }
+
+    public RuleBook rules() {
+        return stateMachine.rules;
     }
 
     public int tenantCount() {

@@ -7,6 +7,7 @@ import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grants;
 import dev.hawser.directory.accounts.Outcomes;
 import dev.hawser.directory.accounts.Provisioners;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -54,6 +55,7 @@ final class DirectoryStateMachine {
     final Authenticator authenticator;
     final Outcomes outcomes = new Outcomes();
     final Grants grants = new Grants();
+    final RuleBook rules = new RuleBook();
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
     private final Provisioners provisioners;
@@ -114,7 +116,8 @@ final class DirectoryStateMachine {
         return Stream.<Consumer<WireWriter>>of(
                 out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
-                heads.capture()).reduce(Consumer::andThen).orElseThrow();
+                heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {}).reduce(Consumer::andThen)
+                .orElseThrow();
     }
 
     /** Only for a state that is still the genesis's. */
@@ -137,6 +140,9 @@ final class DirectoryStateMachine {
         absences.load(in);
         retirements.load(in);
         heads.load(in, topology);
+        if (level >= Build.FOURTH_LEVEL) {
+            rules.load(in);
+        }
     }
 
     /** Whether the record's evidence holds and it says something new. Any thread may ask. */
@@ -286,6 +292,7 @@ final class DirectoryStateMachine {
         }
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
+        RuleBook.Edit ruled = rules.new Edit(accounted, order.actor(level));
         LeaderZones zonesAfter = leaderZones;
         ArchiveLocation archiveAfter = archive;
         Eras erasAfter = eras;
@@ -295,6 +302,7 @@ final class DirectoryStateMachine {
                     case Change.CreateTenant c -> accounted.create(c);
                     case Change.SetQuota c -> accounted.setQuota(c.tenant(), c.bytesPerSecond());
                     case Change.SetFrozen c -> accounted.setFrozen(c.tenant(), c.frozen());
+                    case Change.OfRules c -> ruled.apply(c, archiveAfter != null);
                     case Change.IssueCredential c -> accounted.issue(c.credential());
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
                     case Change.AddNode c -> placed.add(c.node(), authority, eras.keyFloor());
@@ -336,6 +344,7 @@ final class DirectoryStateMachine {
         }
         provisioners.admit(command.changes(), authority);
         accounted.commit();
+        ruled.commit();
         leaderZones = zonesAfter;
         archive = archiveAfter;
         eras = erasAfter;

@@ -4,6 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.engine.archive.Archiver;
@@ -32,6 +33,8 @@ import dev.hawser.engine.recovery.HistoryPolls;
 import dev.hawser.engine.recovery.LostMoves;
 import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.recovery.RecoverySteps;
+import dev.hawser.engine.removals.Approvals;
+import dev.hawser.engine.removals.Enforcer;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.CopyMeter;
@@ -55,6 +58,7 @@ import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
@@ -94,6 +98,7 @@ public final class Engine {
     private final Endorser endorser;
     private final RollCallTree rollCalls;
     private final Archiver archiver;
+    private final Enforcer enforcer;
     private final Inbound inbound;
     private final Vouching vouching;
     private final RecoverySteps recoveries;
@@ -138,7 +143,10 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         lostTenants = new LostTenants(shards, sync);
         shards.keepLogsWhile(lostTenants::isSearchDue);
-        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf);
+        Approvals approvals = new Approvals(shards,
+                then -> directoryReads.await(current -> then.accept(current && isCurrent())));
+        enforcer = new Enforcer(shards, approvals);
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
@@ -149,7 +157,7 @@ public final class Engine {
         rewind = new DirectoryRewind(shards, sync);
         lostMoves = new LostMoves(shards, sync);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
-                directoryReads, archiver, rollCalls, polls, rewind);
+                directoryReads, archiver, rollCalls, polls, rewind, approvals);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, hosted, shards.host, shards.former, failureDetector, requestHandler, sync,
                 directoryWriter,
@@ -202,6 +210,7 @@ public final class Engine {
             directoryReporter.eachSecond();
             rollCalls.eachSecond();
             archiver.eachSecond();
+            enforcer.eachSecond();
             vouching.eachSecond();
             recoveries.eachSecond();
             polls.eachSecond();
@@ -316,6 +325,11 @@ public final class Engine {
     /** Begins to rid this node's files of each shard's entries through an index, once they are archived. */
     public CompletableFuture<LocalWipe.Wait> wipe(Map<Integer, Long> through) {
         return onLoop(() -> archiver.wipe.want(through));
+    }
+
+    /** It fails with {@link RequestRefusedException} if this replica cannot prove its answer as new as this call. */
+    public CompletableFuture<RulesInForce> rulesInForce(int shard, Tenant tenant) {
+        return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, result));
     }
 
     public CompletableFuture<ArchiveReport> archiveReport() {

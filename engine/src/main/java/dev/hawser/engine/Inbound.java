@@ -8,6 +8,7 @@ import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.recovery.DirectoryRewind;
 import dev.hawser.engine.recovery.HistoryPolls;
+import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.ShardSet;
@@ -45,13 +46,15 @@ final class Inbound {
     private final RollCallTree rollCalls;
     private final HistoryPolls polls;
     private final DirectoryRewind rewind;
+    private final Approvals approvals;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
     private volatile long timedUntil;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
             DirectoryWriter directoryWriter, DirectoryReads directoryReads, Archiver archiver, RollCallTree rollCalls,
-            HistoryPolls polls, DirectoryRewind rewind) {
+            HistoryPolls polls, DirectoryRewind rewind, Approvals approvals) {
+        this.approvals = approvals;
         this.polls = polls;
         this.rewind = rewind;
         this.rollCalls = rollCalls;
@@ -148,6 +151,9 @@ final class Inbound {
             case Message.AcrossHistories message -> polls.receive(from, message);
             case Message.ForShard message when !polls.admits(message.shard(), verified) -> {
                 return Rejection.OTHER_HISTORY;
+            }
+            case Message.ForRuling message -> {
+                return approvals.receive(from, message);
             }
             case Message.ForArchive message -> {
                 return archiver.receive(from, message);

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.TimeMarks;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.Store;
@@ -47,7 +48,7 @@ class StoredRulingsTest {
         assertEquals(new Store.Head(2, 2), s.store.head(0, Batches.streamKey("ann")));
         fill(s);
         throughRestarts(s, () -> {
-            assertEquals(new Rulings(3, 0, Map.of()), s.store.rulings(0));
+            assertEquals(new Rulings(3, 0, Map.of(), TimeMarks.NONE), s.store.rulings(0));
             assertEquals(new Store.Head(Removal.ERASED_VERSION, 3), s.store.head(0, Batches.streamKey("ann")));
         });
     }
@@ -60,7 +61,8 @@ class StoredRulingsTest {
         fill(s);
         StoredBase base = base(log.size() - 5, Rulings.NONE.with(2, first).with(3, second));
         append(s, entry(first.released()));
-        Rulings expected = new Rulings(0, log.size(), Map.of(tenant, List.of(new Rulings.Standing(3, second))));
+        Rulings expected = new Rulings(0, log.size(), Map.of(tenant, List.of(new Rulings.Standing(3, second))),
+                TimeMarks.NONE);
         fill(s);
         s.store.rebase(base);
         fill(s);

@@ -132,6 +132,7 @@ public record Suspects(List<Credential> admins, List<Issued> credentials, List<S
             case ARCHIVE -> each.equals(archive)
                     ? "every event goes to the archive at " + each.subject() + "; `hawser archive set` moves it"
                     : null;
+            case REMOVAL -> "an order lets events be removed (" + each.subject() + "); `hawser hold add` stops that";
             case UNFREEZE -> "tenant " + each.subject() + " was unfrozen; `hawser tenant freeze` undoes that";
         }).map(what -> new Doubt(each.index(), what))).toList();
     }

@@ -77,7 +77,7 @@ public final class Accounts {
     private static Credential compact(Credential asked, Function<String, Tenant> tenant) {
         String[] names = asked.tenants().stream().sorted().map(tenant).map(Tenant::name).toArray(String[]::new);
         return new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),
-                asked.label().isEmpty() ? "" : asked.label(), asked.expiresMillis());
+                asked.label().isEmpty() ? "" : asked.label(), asked.expiresMillis(), asked.erases());
     }
 
     /** Whether a credential, revoked or not, names only tenants that provisioners made. */
@@ -142,6 +142,7 @@ public final class Accounts {
             require(!asked.admin() || asked.tenants().isEmpty(), () -> "an admin credential is for all tenants");
             require(!asked.access().isRole() || asked.tenants().isEmpty(),
                     () -> "a provisioner or monitor names no tenant");
+            require(!(asked.erases() && asked.access().isRole()), () -> "a provisioner or monitor cannot erase");
             newCredentials.put(asked.id(), compact(asked, this::tenant));
         }
 
@@ -172,7 +173,7 @@ public final class Accounts {
             return newTenants.getOrDefault(name, tenants.get(name));
         }
 
-        private Tenant tenant(String name) {
+        Tenant tenant(String name) {
             Tenant tenant = find(name);
             if (tenant == null) {
                 throw new CommandRefusedException("there is no tenant " + name);

@@ -100,6 +100,7 @@ public final class Provisioners {
                 case Change.IssueCredential(Credential asked) -> {
                     require(asked.access().isForEvents() && !asked.tenants().isEmpty(),
                             () -> "a provisioner creates only keys for the tenants that they name");
+                    require(!asked.erases(), () -> "only the cluster's authority grants the right to erase");
                     requireSound(asked.label().isEmpty() ? null : Limits.nameProblem("label", asked.label()));
                     asked.tenants().forEach(reach);
                 }

@@ -51,6 +51,25 @@ public sealed interface Change {
     /** While a tenant is frozen, its shards' leaders propose none of its new events. */
     record SetFrozen(String tenant, boolean frozen) implements Change {}
 
+    /** Changes which of a tenant's events are kept. The tenant's shards then carry it out. */
+    sealed interface OfRules extends Change {
+        String tenant();
+    }
+
+    /** Removes all the tenant's events. Its name is never used again. */
+    record DeleteTenant(String tenant) implements OfRules {}
+
+    /** Has the events of streams with this prefix expire. */
+    record SetRetention(String tenant, String prefix, long maxAgeSeconds) implements OfRules {}
+
+    record ClearRetention(String tenant, String prefix) implements OfRules {}
+
+    /** Stops every removal from streams with this prefix. */
+    record PlaceHold(String tenant, Id128 id, String prefix) implements OfRules {}
+
+    /** The hold may be one that only shards have, since a recovery of the directory can lose it. */
+    record ReleaseHold(String tenant, Id128 id) implements OfRules {}
+
     record IssueCredential(Credential credential) implements Change {}
 
     record RevokeCredential(long id) implements Change {}
@@ -147,6 +166,11 @@ public sealed interface Change {
             case PreferLeaders c -> c.zones().write(out.u8(41));
             case SetQuota c -> out.u8(1).string(c.tenant()).number(c.bytesPerSecond());
             case SetFrozen c -> out.u8(20).string(c.tenant()).bool(c.frozen());
+            case DeleteTenant c -> out.u8(50).string(c.tenant());
+            case SetRetention c -> out.u8(51).string(c.tenant()).string(c.prefix()).number(c.maxAgeSeconds());
+            case ClearRetention c -> out.u8(52).string(c.tenant()).string(c.prefix());
+            case PlaceHold c -> c.id().write(out.u8(53).string(c.tenant())).string(c.prefix());
+            case ReleaseHold c -> c.id().write(out.u8(54).string(c.tenant()));
             case IssueCredential c -> c.credential().write(out.u8(2));
             case RevokeCredential c -> out.u8(3).i64(c.id());
             case AddNode c -> c.node().write(out.u8(4));
@@ -195,6 +219,11 @@ public sealed interface Change {
             case 24 -> new SetAddresses(in.list(Integer.MAX_VALUE, NodeSpec::read));
             case 25 -> new Premise(Hash.read(in));
             case 26 -> new Recall(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
+            case 50 -> new DeleteTenant(in.string());
+            case 51 -> new SetRetention(in.string(), in.string(), in.number());
+            case 52 -> new ClearRetention(in.string(), in.string());
+            case 53 -> new PlaceHold(in.string(), Id128.read(in), in.string());
+            case 54 -> new ReleaseHold(in.string(), Id128.read(in));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -206,6 +235,12 @@ public sealed interface Change {
             case SetQuota c -> "set the quota of " + c.tenant() + " to " + c.bytesPerSecond() + " bytes/s";
             case PreferLeaders c -> "prefer leaders in " + c.zones().describe();
             case SetFrozen c -> (c.frozen() ? "freeze" : "unfreeze") + " tenant " + c.tenant();
+            case DeleteTenant c -> "delete tenant " + c.tenant();
+            case SetRetention c ->
+                "keep " + c.tenant() + "'s streams " + c.prefix() + "* for " + c.maxAgeSeconds() + " s";
+            case ClearRetention c -> "clear the retention of " + c.tenant() + "'s streams " + c.prefix() + "*";
+            case PlaceHold c -> "place hold " + c.id() + " on " + c.tenant() + "'s streams " + c.prefix() + "*";
+            case ReleaseHold c -> "release hold " + c.id() + " of " + c.tenant();
             case IssueCredential c -> "create credential " + c.credential().name();
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
             case AddNode c -> "add node " + c.node().id();

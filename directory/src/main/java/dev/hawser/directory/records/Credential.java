@@ -15,29 +15,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenants empty for every tenant, present and future
  * @param expiresMillis from when each node refuses it, by its own clock
+ * @param erases whether it may also erase its tenants' streams
  */
-public record Credential(long id, long check, Access access, Set<String> tenants, String label, long expiresMillis) {
+public record Credential(long id, long check, Access access, Set<String> tenants, String label, long expiresMillis,
+        boolean erases) {
     private static final long NEVER = Long.MAX_VALUE;
     /** The end of the year 9999. */
     private static final long LATEST = 253_402_300_799_999L;
     /** Set in the byte of the access if a time follows the label, so that other credentials keep their encoding. */
     private static final int EXPIRES = 0x80;
+    private static final int ERASES = 0x40;
 
     public static Credential of(Id128 keyHash, Access access, Collection<String> tenants, String label) {
-        return new Credential(keyHash.high(), keyHash.low(), access, Set.copyOf(tenants), label, NEVER);
+        return new Credential(keyHash.high(), keyHash.low(), access, Set.copyOf(tenants), label, NEVER, false);
     }
 
     public Credential expiringAt(Instant end) {
-        return new Credential(id, check, access, tenants, label, end.toEpochMilli());
+        return new Credential(id, check, access, tenants, label, end.toEpochMilli(), erases);
+    }
+
+    public Credential erasing() {
+        return new Credential(id, check, access, tenants, label, expiresMillis, true);
     }
 
     public Credential revoked() {
-        return new Credential(id, check, Access.REVOKED, tenants, label, NEVER);
+        return new Credential(id, check, Access.REVOKED, tenants, label, NEVER, false);
     }
 
     /** As it is listed, with nothing by which to test a guess at the key. */
     public Credential withoutCheck() {
-        return new Credential(id, 0, access, tenants, label, expiresMillis);
+        return new Credential(id, 0, access, tenants, label, expiresMillis, erases);
     }
 
     /** Null if it lasts until it is revoked. */
@@ -60,6 +67,10 @@ public record Credential(long id, long check, Access access, Set<String> tenants
     public boolean mayAppend(String tenant, String stream) {
         return mayWrite(tenant)
                 || (access == Access.CONSUME && covers(tenant) && stream.startsWith(Limits.POSITION_PREFIX));
+    }
+
+    public boolean mayErase(String tenant) {
+        return erases && covers(tenant);
     }
 
     /** Whether it may read every tenant, as a feed of a whole shard does. */
@@ -90,7 +101,7 @@ public record Credential(long id, long check, Access access, Set<String> tenants
     }
 
     public void write(WireWriter out) {
-        out.i64(id).i64(check).u8(access.ordinal() | (expiresMillis == NEVER ? 0 : EXPIRES))
+        out.i64(id).i64(check).u8(access.ordinal() | (expiresMillis == NEVER ? 0 : EXPIRES) | (erases ? ERASES : 0))
                 .list(tenants.stream().sorted().toList(), (tenant, to) -> to.string(tenant)).string(label);
         if (expiresMillis != NEVER) {
             out.number(expiresMillis);
@@ -101,12 +112,13 @@ public record Credential(long id, long check, Access access, Set<String> tenants
         long id = in.i64();
         long check = in.i64();
         int flagged = in.u8();
-        int access = flagged & ~EXPIRES;
+        int access = flagged & ~(EXPIRES | ERASES);
         WireReader.require(access < Access.ALL.size(), "unknown kind of credential");
         Set<String> tenants = Set.copyOf(in.list(SignedCommand.MAX_CHANGES, WireReader::string));
         String label = in.string();
-        long expiresMillis = flagged == access ? NEVER : in.number();
+        long expiresMillis = (flagged & EXPIRES) == 0 ? NEVER : in.number();
         WireReader.require(expiresMillis <= LATEST || expiresMillis == NEVER, "bad time of expiry");
-        return new Credential(id, check, Access.ALL.get(access), tenants, label, expiresMillis);
+        return new Credential(id, check, Access.ALL.get(access), tenants, label, expiresMillis,
+                (flagged & ERASES) != 0);
     }
 }

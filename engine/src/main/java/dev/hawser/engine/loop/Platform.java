@@ -26,7 +26,7 @@ public interface Platform {
     /** The CPU time that the calling thread has had, for pricing its work. */
     long cpuNanos();
 
-    /** The time of day, which is recorded with events and never acted on. */
+    /** The time of day. It is recorded with events, and no rule for committing or electing uses it. */
     long wallMillis();
 
     /** The newest reading, which is renewed five times a second. It costs nothing to ask, from any thread. */

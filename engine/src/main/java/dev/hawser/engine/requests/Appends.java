@@ -99,6 +99,10 @@ public final class Appends implements HostedShard.Listener {
     private void decide(PendingWrite write) {
         if (!write.isStillAllowed()) {
             return;
+        } else if (write.isOfDeletedTenant(loop.directory)) {
+            // The leader knows this before it proposes the removal, so no event follows that.
+            write.answer(Removed.TENANT_DELETED);
+            return;
         }
         switch (write) {
             case PendingAppend append -> decidePlain(append);

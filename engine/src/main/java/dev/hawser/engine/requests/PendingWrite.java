@@ -86,6 +86,10 @@ abstract sealed class PendingWrite extends Pending implements Runnable, FairQueu
                 : Math.ceilDiv(owner.bytesPerSecond(), isSave() ? 1 : owner.shards().width());
     }
 
+    final boolean isOfDeletedTenant(Directory directory) {
+        return owner != null && directory.rules().isDeleted(owner.name());
+    }
+
     /** By this node's directory as it is now. A frozen tenant's readers can still save their positions. */
     final boolean isFrozen(Directory directory) {
         Tenant now = owner == null || !hasDirectoryChanged() ? owner : directory.tenant(owner.name());

@@ -12,6 +12,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Sections;
 import dev.hawser.protocol.log.Token;
 import java.util.ArrayList;
@@ -141,8 +142,19 @@ final class Proposer extends FairQueue.Lane implements Proposals.Tenure {
         return lastIndex;
     }
 
-    /** The replica must take proposals. */
-    void add(PendingWrite append, EventsBody body) {
+    /** Makes appends to a stream wait for its removal, which has just been proposed. */
+    void erasing(Id128 streamKey, long index) {
+        beginTenure();
+        placed(index);
+        table.put(tenure, streamKey, index, Removal.ERASED_VERSION);
+    }
+
+    /** Lets the table forget a removal that has committed. */
+    void erased(long index) {
+        lastCommitted = Math.max(lastCommitted, index);
+    }
+
+    private void beginTenure() {
         if (!isInTenure()) {
             tenure = table.begin(shard.id, this);
             term = shard.replica.term();
@@ -150,6 +162,11 @@ final class Proposer extends FairQueue.Lane implements Proposals.Tenure {
             lastIndex = 0;
             lastCommitted = 0;
         }
+    }
+
+    /** The replica must take proposals. */
+    void add(PendingWrite append, EventsBody body) {
+        beginTenure();
         append.term = term;
         weight += append.weight;
         if (pack == null) {
@@ -165,15 +182,19 @@ final class Proposer extends FairQueue.Lane implements Proposals.Tenure {
         remember(body, GATHERED);
     }
 
-    private void propose(PendingWrite first, EventsBody body) {
-        Proposal proposal = new Proposal(row.propose(body), body.owner(), first, loop.now());
-        long index = proposal.position.index();
+    private void placed(long index) {
         if (lastIndex == 0 || index != lastIndex + 1) {
-            // The entry before it is a control entry, and may have changed the voters.
+            // The entry before it may be a control entry that changed the voters.
             queue.place(this, shard.replica.log().configuration().voters());
         }
         forgotten = lastIndex == 0 ? index - 1 : forgotten;
         lastIndex = index;
+    }
+
+    private void propose(PendingWrite first, EventsBody body) {
+        Proposal proposal = new Proposal(row.propose(body), body.owner(), first, loop.now());
+        long index = proposal.position.index();
+        placed(index);
         remember(body, index);
         for (PendingWrite append = first; append != null; append = append.nextInEntry) {
             append.index = index;

@@ -11,6 +11,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
+import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.replicas.ShardsView;
@@ -42,6 +43,8 @@ public final class RequestHandler {
             "this node's disk has stopped; ask another member");
     private static final Reply.Failure NO_TIMES_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "occurred_at needs level 4; leave it out, or finish the upgrade with 'hawser cluster upgrade'");
+    private static final Reply.Failure NO_ERASURE_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "erasing needs level 4; finish the upgrade with 'hawser cluster upgrade'");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
     /** What a request's wait for the directory has shown of this node's copy. */
@@ -57,13 +60,14 @@ public final class RequestHandler {
     private final LostTokens lostTokens;
     private final Reads reads;
     private final FeedReads feeds;
+    private final Erasures erasures;
     private final Admission admission;
     private final AtomicInteger awaitingDirectory = new AtomicInteger();
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
 
     public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads,
-            LostTokens lostTokens) {
+            LostTokens lostTokens, Approvals approvals) {
         this.lostTokens = lostTokens;
         this.loop = loop;
         this.shards = shards;
@@ -72,6 +76,7 @@ public final class RequestHandler {
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
         feeds = new FeedReads(shards, reads, lostTokens);
+        erasures = new Erasures(shards, approvals);
         admission = new Admission(shards.fairQueue, loop.now());
     }
 
@@ -186,6 +191,10 @@ public final class RequestHandler {
         } else if (directory.level() < Build.FOURTH_LEVEL
                 && (request instanceof Request.Atomic || request instanceof Request.Batch)) {
             retryAfterDirectorySync(request, reservation, version, sync, ONE_STREAM_ONLY, reply);
+        } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Erase) {
+            retryAfterDirectorySync(request, reservation, version, sync, NO_ERASURE_YET, reply);
+        } else if (name != null && directory.rules().isDeleted(name) && !(request instanceof Request.Locate)) {
+            reply.accept(Removed.TENANT_DELETED);
         } else {
             Reply immediate = enter(request, reservation, tenant, new Permit(request.key(), credential, version, now),
                     reply);
@@ -210,6 +219,7 @@ public final class RequestHandler {
     private static boolean allows(Credential credential, Request request) {
         return switch (request) {
             case Request.Append append -> credential.mayAppend(append.tenant(), append.stream());
+            case Request.Erase erase -> credential.mayErase(erase.tenant());
             case Request.Write several -> credential.mayWrite(several.tenant());
             case Request.Read read -> credential.mayRead(read.tenant());
             case Request.OfShard ofShard -> credential.mayRead(ofShard.tenant());
@@ -267,6 +277,7 @@ public final class RequestHandler {
             Consumer<Reply> reply) {
         Reply.Failure problem = switch (write) {
             case Request.Append append -> Limits.check(append);
+            case Request.Erase erase -> Erasures.problem(erase);
             case Request.Batch batch -> PendingBatch.problem(batch, tenant);
             case Request.Atomic atomic -> PendingAtomic.problem(atomic, tenant);
         };
@@ -300,6 +311,7 @@ public final class RequestHandler {
             case Request.Append append -> start(shard, new PendingAppend(loop, append, admitted, bytes, reply));
             case Request.Batch batch ->
                 new PendingBatch(loop, batch, admitted, reply).start(append -> lookAhead(shard, append));
+            case Request.Erase erase -> erasures.start(shard, erase, admitted, reply);
             case Request.Atomic atomic -> start(shard, new PendingAtomic(loop, atomic, admitted, bytes, reply));
         }
         return null;

@@ -27,7 +27,7 @@ public final class HttpForms {
 
     public static String target(Request.Write write) {
         return switch (write) {
-            case Request.Append _ -> path(write.tenant(), write.stream());
+            case Request.Append _,Request.Erase _ -> path(write.tenant(), write.stream());
             case Request.Batch _ -> "/v1/tenants/" + encode(write.tenant()) + "/batch";
             case Request.Atomic _ -> "/v1/tenants/" + encode(write.tenant()) + "/appends";
         };

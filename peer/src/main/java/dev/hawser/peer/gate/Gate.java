@@ -184,6 +184,10 @@ public final class Gate {
                         ? Rejection.WRONG_SHARD
                         : proofs.check(checkpointMessage.checkpoint());
             case Message.ForArchive forArchive -> checkForArchive(from, forArchive);
+            // The member judges it by its own log, directory and clock.
+            case Message.ApprovalRequest ask -> ask.shard() == Shards.DIRECTORY ? Rejection.MALFORMED : null;
+            case Message.Approval approval ->
+                checkOwnSeal(from, approval.seal(), approval.statement(membership.cluster()));
             case Message.RepairResponse repairResponse -> checkBatch(repairResponse.shard(), repairResponse.batch(), 0);
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE

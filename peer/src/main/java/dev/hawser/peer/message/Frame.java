@@ -1,5 +1,6 @@
 package dev.hawser.peer.message;
 
+import dev.hawser.api.EraseOrder;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
@@ -52,6 +53,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -178,6 +180,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case HistoryQuery m -> m.history().write(start(65, m, out).number(m.id()));
             case HistoryAnswer m -> m.history().writeOptional(start(66, m, out).number(m.id())).u8(m.hold().ordinal());
             case DirectoryHistory m -> m.history().write(out.u8(67)).bool(m.served());
+            case Message.ApprovalRequest m -> startRuling(104, m, out).optional(m.order(), EraseOrder::write);
+            case Message.Approval m -> m.seal().write(startRuling(105, m, out));
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -194,6 +198,10 @@ public record Frame(Hash cluster, List<Message> messages) {
     private static WireWriter writeBeforeBlock(Entries message, WireWriter out) {
         message.seal().write(out.u8(16).bytes(message.skipped().toByteArray()));
         return out;
+    }
+
+    private static WireWriter startRuling(int type, Message.ForRuling message, WireWriter out) {
+        return message.ruling().write(start(type, message, out).number(message.term()).number(message.control()));
     }
 
     private static WireWriter start(int type, Message.ForShard message, WireWriter out) {
@@ -257,6 +265,9 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 58 -> new CommitRequest(in.number());
             case 59 -> new CommitAnswer(in.number(), in.number());
             case 67 -> new DirectoryHistory(RecoveryRecord.read(in), in.bool());
+            case 104 -> new Message.ApprovalRequest(Shards.read(in), in.number(), in.number(), Ruling.read(in),
+                    in.optional(EraseOrder::read));
+            case 105 -> new Message.Approval(Shards.read(in), in.number(), in.number(), Ruling.read(in), Seal.read(in));
             case IN_HISTORY -> readInHistory(in, entries);
             case 65 -> new HistoryQuery(Shards.read(in), in.number(), Id128.read(in));
             case 66 -> new HistoryAnswer(Shards.read(in), in.number(), RecoveryRecord.readOptional(in),

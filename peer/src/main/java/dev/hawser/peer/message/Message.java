@@ -1,5 +1,6 @@
 package dev.hawser.peer.message;
 
+import dev.hawser.api.EraseOrder;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.ArchiveLocation;
@@ -10,6 +11,8 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -176,6 +179,26 @@ public sealed interface Message {
             return batch.weight();
         }
     }
+
+    /** About a ruling that the leader would propose after the control entry at {@code control}. From level 4. */
+    sealed interface ForRuling extends ForShard {
+        long term();
+
+        long control();
+
+        Ruling ruling();
+
+        default Hash statement(Hash cluster) {
+            return RulingEntry.statement(cluster, shard(), term(), control(), ruling());
+        }
+    }
+
+    /** The leader asks the receiver to judge a ruling. The erasure of a stream comes with its caller's order. */
+    record ApprovalRequest(int shard, long term, long control, Ruling ruling,
+            @Nullable EraseOrder order) implements ForRuling {}
+
+    /** Answers an {@link ApprovalRequest}. A member that objects says nothing. */
+    record Approval(int shard, long term, long control, Ruling ruling, Seal seal) implements ForRuling {}
 
     /** About a shard's archive. */
     sealed interface ForArchive extends ForShard {

@@ -1,11 +1,12 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
-/** A decision about which of a tenant's events one shard keeps. */
-public sealed interface Ruling permits Removal, Hold {
+/** A decision about which events one shard keeps. */
+public sealed interface Ruling permits Removal, Hold, TimeMark {
     Id128 tenantId();
 
     String tenant();
@@ -14,7 +15,7 @@ public sealed interface Ruling permits Removal, Hold {
     WireWriter write(WireWriter out);
 
     static boolean isKind(int kind) {
-        return kind == Removal.KIND || kind == Hold.KIND;
+        return kind == Removal.KIND || kind == Hold.KIND || kind == TimeMark.KIND;
     }
 
     static Ruling read(WireReader in) {
@@ -22,7 +23,11 @@ public sealed interface Ruling permits Removal, Hold {
     }
 
     static Ruling read(int kind, WireReader in) {
-        WireReader.require(isKind(kind), "neither a removal nor a hold");
-        return kind == Removal.KIND ? Removal.readFields(in) : Hold.readFields(in);
+        return switch (kind) {
+            case Removal.KIND -> Removal.readFields(in);
+            case Hold.KIND -> Hold.readFields(in);
+            case TimeMark.KIND -> TimeMark.readFields(in);
+            default -> throw new MalformedException("not a ruling");
+        };
     }
 }

@@ -11,7 +11,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 
 /**
- * An entry that removes events, or places or releases a hold. It is always alone in its batch.
+ * An entry with a {@link Ruling}. It is always alone in its batch.
  *
  * <p>Whether an order is good depends on a directory and a clock, and both move on. So members judge it once, before it is
  * proposed, and whoever takes the entry later checks only their seals.

@@ -19,18 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param lastHold the index of the newest entry that placed or released a hold, or 0
  * @param byTenant each tenant's deletion, its furthest expiry of each prefix, and its holds in force
  */
-public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant) {
-    public static final Rulings NONE = new Rulings(0, 0, Map.of());
+public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant, TimeMarks times) {
+    public static final Rulings NONE = new Rulings(0, 0, Map.of(), TimeMarks.NONE);
 
     /** A ruling, and the index of its entry. */
     public record Standing(long index, Ruling ruling) {}
 
     /** With the ruling in the entry at this index, unless it has come that far already. */
     public Rulings with(long index, Ruling ruling) {
-        if (index <= Math.max(lastRemoval, lastHold)) {
+        if (index <= Math.max(Math.max(lastRemoval, lastHold), times.lastIndex())) {
             return this;
+        } else if (ruling instanceof TimeMark mark) {
+            return new Rulings(lastRemoval, lastHold, byTenant, times.with(index, mark));
         } else if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
-            return new Rulings(index, lastHold, byTenant);
+            return new Rulings(index, lastHold, byTenant, times);
         }
         List<Standing> kept = new ArrayList<>(of(ruling.tenantId()));
         if (!reflects(ruling)) {
@@ -42,8 +44,8 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
         Map<Id128, List<Standing>> next = new HashMap<>(byTenant);
         next.compute(ruling.tenantId(), (tenant, old) -> kept.isEmpty() ? null : List.copyOf(kept));
         return ruling instanceof Removal
-                ? new Rulings(index, lastHold, Map.copyOf(next))
-                : new Rulings(lastRemoval, index, Map.copyOf(next));
+                ? new Rulings(index, lastHold, Map.copyOf(next), times)
+                : new Rulings(lastRemoval, index, Map.copyOf(next), times);
     }
 
     /** Whether this ruling would change nothing. It is always false for a stream's removal. */
@@ -108,14 +110,15 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
     }
 
     public WireWriter write(WireWriter out) {
-        return out.number(lastRemoval).number(lastHold).list(all(),
-                (standing, to) -> standing.ruling.write(to.number(standing.index)));
+        return times.write(out.number(lastRemoval).number(lastHold).list(all(),
+                (standing, to) -> standing.ruling.write(to.number(standing.index))));
     }
 
     public static Rulings read(WireReader in) {
         return new Rulings(in.number(), in.number(), Map.copyOf(
                 in.list(Integer.MAX_VALUE, from -> new Standing(from.number(), Ruling.read(from))).stream()
                         .collect(Collectors.groupingBy(standing -> standing.ruling.tenantId(),
-                                Collectors.toUnmodifiableList()))));
+                                Collectors.toUnmodifiableList()))),
+                TimeMarks.read(in));
     }
 }

@@ -84,6 +84,7 @@ final class FalseReplies {
                 new Reply.Atomic(Collections.nCopies(atomic.appends().size(), 1L), "token", false);
             case Request.Batch batch -> new Reply.Batch(IntStream.range(0, batch.appends().size())
                     .mapToObj(place -> plausible(batch.item(place))).toList());
+            case Request.Erase _ -> new Reply.Erased("token", true, false);
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, "token", 1);
             case Request.Feed feed -> new Reply.FeedPage(List.of(), feed.after(), false);
             case Request.Usage _ -> new Reply.Usage(0, 0, 0, 0);

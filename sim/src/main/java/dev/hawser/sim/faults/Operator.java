@@ -110,6 +110,14 @@ public final class Operator {
                 outcome -> then.accept(key.text(outcome.index())));
     }
 
+    /** Gives {@code then} a key that may read, write and erase the tenant's streams. */
+    public void issueEraser(String tenant, Consumer<String> then) {
+        BearerKey key = Keys.credential(dice);
+        order(List.of(new Change.IssueCredential(
+                Credential.of(key.hash(), Access.READ_WRITE, List.of(tenant), "").erasing())),
+                outcome -> then.accept(key.text(outcome.index())));
+    }
+
     /** With a key delimiter, if the cluster's level allows one. */
     public void createKeyedTenant(String name, int width, Consumer<String> withKey) {
         String delimiter = world.history.directory().level() >= Build.FOURTH_LEVEL ? "/" : "";

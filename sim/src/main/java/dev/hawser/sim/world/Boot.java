@@ -284,7 +284,7 @@ public final class Boot implements Platform {
 
     @Override
     public long wallMillis() {
-        return 1_800_000_000_000L + machine.clockErrorMillis + (long) (world.scheduler.now() * clockRate) / MILLI;
+        return World.ORIGIN_MILLIS + machine.clockErrorMillis + (long) (world.scheduler.now() * clockRate) / MILLI;
     }
 
     @Override

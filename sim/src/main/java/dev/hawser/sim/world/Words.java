@@ -110,6 +110,7 @@ public final class Words {
             case Request.Atomic r -> "atomic " + r.tenant() + " " + r.appends().stream()
                     .map(part -> part.stream() + " at " + part.expectedVersion() + " " + ids(part.events())).toList();
             case Request.Read r -> (r.token() == null ? "fresh read " : "token read ") + r.tenant() + "/" + r.stream();
+            case Request.Erase r -> "erase " + r.tenant() + "/" + r.stream();
             case Request.Usage r -> "usage " + r.tenant() + " s" + r.shard();
             case Request.Streams r -> "list " + r.tenant() + " s" + r.shard();
             case Request.Feed r -> "feed " + r.tenant() + " s" + r.shard() + " after " + r.after();

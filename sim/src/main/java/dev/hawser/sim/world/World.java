@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A whole cluster on one thread. The same seed and the same calls give the same run, byte for byte. */
 public final class World {
+    static final long ORIGIN_MILLIS = 1_800_000_000_000L;
+
     public final Scheduler scheduler = new Scheduler();
     public final Dice dice;
     public final Shape shape;
@@ -73,6 +75,11 @@ public final class World {
 
     public Hash cluster() {
         return keys.genesis().cluster();
+    }
+
+    /** The time of day by a perfect clock. */
+    public long trueMillis() {
+        return ORIGIN_MILLIS + scheduler.now() / Scheduler.MILLI;
     }
 
     public List<Machine> machines() {

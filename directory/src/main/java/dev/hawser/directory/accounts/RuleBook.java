@@ -1,0 +1,130 @@
+package dev.hawser.directory.accounts;
+
+import static dev.hawser.directory.records.CommandRefusedException.require;
+
+import dev.hawser.api.Limits;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The {@link TenantRules} of each tenant that has had any. One thread edits; any thread reads. */
+public final class RuleBook {
+    public static final String NEEDS_ARCHIVE = "removing events needs an archive, and a folder will do;"
+            + " name one with `hawser archive set`";
+    /** Of one tenant's retentions, and of its holds. */
+    static final int MOST_RULES = 1000;
+    private static final long LONGEST_SECONDS = TimeUnit.DAYS.toSeconds(365_000);
+
+    private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
+
+    public TenantRules of(String tenant) {
+        TenantRules rules = byTenant.get(tenant);
+        return rules == null ? TenantRules.keepingAll(tenant) : rules;
+    }
+
+    public boolean isDeleted(String tenant) {
+        TenantRules rules = byTenant.size() == 0 ? null : byTenant.get(tenant);
+        return rules != null && rules.isDeleted();
+    }
+
+    /** In the order in which the tenants were first given rules. */
+    public List<TenantRules> all() {
+        return byTenant.values();
+    }
+
+    /** Returns a writer of these as they are now, for a base. */
+    public Consumer<WireWriter> capture() {
+        List<TenantRules> all = byTenant.snapshot();
+        return out -> out.list(all, TenantRules::write);
+    }
+
+    public void load(WireReader in) {
+        in.list(Integer.MAX_VALUE, TenantRules::read).forEach(byTenant::put);
+    }
+
+    /** The changes of one order, which nobody sees until {@link #commit()}. */
+    public final class Edit {
+        private final Map<String, TenantRules> changed = new LinkedHashMap<>();
+        private final Accounts.Edit accounts;
+        private final String actor;
+
+        public Edit(Accounts.Edit accounts, String actor) {
+            this.accounts = accounts;
+            this.actor = actor;
+        }
+
+        public void apply(Change.OfRules change, boolean hasArchive) {
+            String tenant = accounts.tenant(change.tenant()).name();
+            TenantRules old = changed.getOrDefault(tenant, of(tenant));
+            require(!old.isDeleted() || change instanceof Change.ReleaseHold,
+                    () -> "tenant " + tenant + " has been deleted");
+            String deletedBy = old.deletedBy();
+            List<TenantRules.MaxAge> maxAges = new ArrayList<>(old.maxAges());
+            List<TenantRules.Held> holds = new ArrayList<>(old.holds());
+            Set<Id128> released = new LinkedHashSet<>(old.released());
+            switch (change) {
+                case Change.DeleteTenant _ -> {
+                    require(holds.isEmpty(), () -> "tenant " + tenant + " is held; see `hawser hold list`");
+                    require(hasArchive, () -> NEEDS_ARCHIVE);
+                    deletedBy = actor;
+                    maxAges.clear();
+                }
+                case Change.SetRetention c -> {
+                    require(hasArchive, () -> NEEDS_ARCHIVE);
+                    maxAges.removeIf(age -> age.prefix().equals(c.prefix()));
+                    requireFits(c, maxAges);
+                    maxAges.add(new TenantRules.MaxAge(c.prefix(), c.maxAgeSeconds(), actor));
+                }
+                case Change.ClearRetention c -> require(maxAges.removeIf(age -> age.prefix().equals(c.prefix())),
+                        () -> "tenant " + tenant + " has no retention for that prefix; see `hawser retention list`");
+                case Change.PlaceHold c -> {
+                    requirePrefix(c.prefix());
+                    require(!released.contains(c.id()) && holds.stream().noneMatch(hold -> hold.id().equals(c.id())),
+                            () -> "the hold's id has been used before");
+                    holds.add(new TenantRules.Held(c.id(), c.prefix(), actor));
+                }
+                case Change.ReleaseHold c -> {
+                    holds.removeIf(hold -> hold.id().equals(c.id()));
+                    released.add(c.id());
+                }
+            }
+            require(Math.max(maxAges.size(), holds.size()) <= MOST_RULES,
+                    () -> "a tenant has at most " + MOST_RULES + " retentions, and as many holds");
+            changed.put(tenant,
+                    new TenantRules(tenant, deletedBy, List.copyOf(maxAges), List.copyOf(holds),
+                            List.copyOf(released)));
+        }
+
+        public void commit() {
+            changed.values().forEach(byTenant::put);
+        }
+    }
+
+    /** Each retention acts alone, so a longer one within a shorter one would promise what it cannot keep. */
+    private static void requireFits(Change.SetRetention wanted, List<TenantRules.MaxAge> others) {
+        requirePrefix(wanted.prefix());
+        require(!wanted.prefix().startsWith(Limits.RESERVED_PREFIX), () -> "saved positions and groups never expire");
+        require(wanted.maxAgeSeconds() >= 1 && wanted.maxAgeSeconds() <= LONGEST_SECONDS,
+                () -> "an age must be from 1 second to 365000 days");
+        for (TenantRules.MaxAge other : others) {
+            boolean outlasts = wanted.prefix().startsWith(other.prefix()) && wanted.maxAgeSeconds() > other.seconds();
+            boolean undercuts = other.prefix().startsWith(wanted.prefix()) && wanted.maxAgeSeconds() < other.seconds();
+            require(!outlasts && !undercuts, () -> "streams " + other.prefix() + "* are kept for " + other.seconds()
+                    + " s, and a prefix cannot be kept longer than a shorter one that covers it; clear that retention first");
+        }
+    }
+
+    private static void requirePrefix(String prefix) {
+        String problem = prefix.isEmpty() ? null : Limits.nameProblem("prefix", prefix);
+        require(problem == null, () -> String.valueOf(problem));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.hawser.engine.removals;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Removal;
+import java.util.function.Consumer;
+
+/** A member's part in a round of {@link Approvals}, and the leader's own: it seals what it has no objection to. On the loop. */
+final class Approver {
+    private static final int MOST_WAITING = 1024;
+    private static final Reply.Failure IN_DOUBT = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node cannot confirm that its copy of the directory is current");
+    private static final Reply.Failure UNSETTLED = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "the shard's leader or members are changing");
+
+    private final ShardSet shards;
+    private final Consumer<Consumer<Boolean>> directoryReads;
+    private int waiting;
+
+    Approver(ShardSet shards, Consumer<Consumer<Boolean>> directoryReads) {
+        this.shards = shards;
+        this.directoryReads = directoryReads;
+    }
+
+    /** A removal is judged only by a directory that is as new as the request, so a withdrawn right or rule is known. */
+    void consider(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
+            Consumer<Reply.Failure> refused) {
+        if (!(request.ruling() instanceof Removal)) {
+            judge(shard, request, approved, refused);
+        } else if (waiting == MOST_WAITING) {
+            refused.accept(IN_DOUBT);
+        } else {
+            waiting++;
+            directoryReads.accept(current -> shards.loop.later(() -> {
+                waiting--;
+                if (current) {
+                    judge(shard, request, approved, refused);
+                } else {
+                    refused.accept(IN_DOUBT);
+                }
+            }));
+        }
+    }
+
+    private void judge(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
+            Consumer<Reply.Failure> refused) {
+        // Having committed that control entry, it knows every hold that can be acknowledged before the next.
+        boolean knowsHolds = shard.isAnswering() && request.term() == shard.replica.term()
+                && request.control() == shard.replica.log().committedControlIndex();
+        Reply.Failure objection = knowsHolds
+                ? new Objections(shards.loop, shard).to(request.ruling(), request.order())
+                : UNSETTLED;
+        if (objection == null) {
+            shards.host.seal(request.statement(shards.loop.cluster()), approved);
+        } else {
+            refused.accept(objection);
+        }
+    }
+}

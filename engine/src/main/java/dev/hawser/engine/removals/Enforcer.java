@@ -1,0 +1,185 @@
+package dev.hawser.engine.removals;
+
+import dev.hawser.directory.Build;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.accounts.TenantRules;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.RequestRefusedException;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulesInForce;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.Rulings;
+import dev.hawser.protocol.log.TimeMark;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the shards that this node leads carry out the directory's {@link TenantRules}, and marks their time. What fails is tried
+ * again a second later. On the loop.
+ */
+public final class Enforcer {
+    private static final int TENANTS_PER_SECOND = 256;
+    private static final int ROUNDS_PER_SHARD = 4;
+    /** After a pause, thousands of marks can be due at once. */
+    private static final int ROUNDS_PER_SECOND = 64;
+
+    /** One shard's work. */
+    private static final class Duties {
+        final List<String> tenants = new ArrayList<>();
+        /** The owners of the rulings that are under way. */
+        final Set<Id128> busy = new HashSet<>();
+        final MarkSchedule marks;
+        int nextTenant;
+
+        Duties(MarkSchedule marks) {
+            this.marks = marks;
+        }
+    }
+
+    private final ShardSet shards;
+    private final Loop loop;
+    private final Approvals approvals;
+    private final Map<Integer, Duties> byShard = new HashMap<>();
+    private int tenantsListed;
+    private int nextShard;
+    private int begun;
+
+    public Enforcer(ShardSet shards, Approvals approvals) {
+        this.shards = shards;
+        this.approvals = approvals;
+        loop = shards.loop;
+    }
+
+    public void eachSecond() {
+        if (loop.directory.level() < Build.FOURTH_LEVEL) {
+            return;
+        }
+        listNewTenants();
+        BitSet led = shards.led();
+        begun = 0;
+        for (int left = loop.directory.shardCount(); left > 0 && begun < ROUNDS_PER_SECOND; left--) {
+            HostedShard shard = led.get(Shards.ordinal(nextShard)) ? shards.get(nextShard) : null;
+            if (shard != null && shard.replica.takesProposals()) {
+                review(shard, duties(shard.id));
+            }
+            nextShard = (nextShard + 1) % loop.directory.shardCount();
+        }
+    }
+
+    private void listNewTenants() {
+        for (List<TenantRules> all = loop.directory.rules().all(); tenantsListed < all.size(); tenantsListed++) {
+            Tenant tenant = Objects.requireNonNull(loop.directory.tenant(all.get(tenantsListed).tenant()));
+            for (int place = 0; place < tenant.shards().width(); place++) {
+                duties((tenant.shards().first() + place) % loop.directory.shardCount()).tenants.add(tenant.name());
+            }
+        }
+    }
+
+    private Duties duties(int shard) {
+        return byShard.computeIfAbsent(shard, _ -> new Duties(new MarkSchedule(loop)));
+    }
+
+    private void review(HostedShard shard, Duties duties) {
+        voidEarlierApprovals(shard);
+        for (int left = Math.min(duties.tenants.size(), TENANTS_PER_SECOND); left > 0
+                && duties.busy.size() < ROUNDS_PER_SHARD; left--) {
+            TenantRules rules = loop.directory.rules().of(duties.tenants.get(duties.nextTenant));
+            duties.nextTenant = (duties.nextTenant + 1) % duties.tenants.size();
+            duties.marks.note(rules, duties.nextTenant == 0);
+            enforce(shard, rules.tenant());
+        }
+        if (!duties.busy.contains(TimeMark.OWNER)) {
+            enact(shard, duties.marks.due(shard), () -> {});
+        }
+    }
+
+    /** Returns whether a control entry after the newest hold has committed, and asks for one if not. */
+    private boolean voidEarlierApprovals(HostedShard shard) {
+        long lastHold = loop.store.rulings(shard.id).lastHold();
+        boolean voided = shard.replica.log().committedControlIndex() >= lastHold;
+        if (!voided) {
+            shard.replica.mark(lastHold);
+        }
+        return voided;
+    }
+
+    /** Tells how far a shard has carried out a tenant's rules, as of now, and has its leader begin on what is left. */
+    public void report(HostedShard shard, Tenant tenant, CompletableFuture<RulesInForce> result) {
+        Runnable refuse = () -> result.completeExceptionally(new RequestRefusedException(shard.refusal()));
+        if (!shard.isAnswering()) {
+            refuse.run();
+            return;
+        }
+        enforce(shard, tenant.name());
+        shard.awaitQuorumRead(loop.now() + loop.timeouts.request(), () -> {
+            if (shard.isAnswering()) {
+                result.complete(new RulesInForce(
+                        loop.store.rulings(shard.id).of(tenant.id()).stream().map(Rulings.Standing::ruling).toList(),
+                        voidEarlierApprovals(shard)));
+            } else {
+                refuse.run();
+            }
+        }, refuse);
+    }
+
+    private void enforce(HostedShard shard, String name) {
+        if (shard.replica.takesProposals()) {
+            Rulings rulings = loop.store.rulings(shard.id);
+            Objections objections = new Objections(loop, shard);
+            enact(shard, wanted(Objects.requireNonNull(loop.directory.tenant(name)), rulings).stream()
+                    .filter(ruling -> !rulings.reflects(ruling) && objections.to(ruling, null) == null).findFirst()
+                    .orElse(null), () -> {
+                        voidEarlierApprovals(shard);
+                        enforce(shard, name);
+                    });
+        }
+    }
+
+    /** Holds come first. */
+    private List<Ruling> wanted(Tenant tenant, Rulings rulings) {
+        TenantRules rules = loop.directory.rules().of(tenant.name());
+        List<Ruling> wanted = new ArrayList<>();
+        rules.holds().forEach(held -> wanted.add(held.on(tenant)));
+        for (Rulings.Standing standing : rulings.of(tenant.id())) {
+            if (standing.ruling() instanceof Hold hold && rules.released().contains(hold.id())) {
+                wanted.add(hold.released());
+            }
+        }
+        if (rules.deletedBy() != null) {
+            wanted.add(Removal.ofTenant(tenant.id(), tenant.name(), rules.deletedBy()));
+        }
+        for (TenantRules.MaxAge maxAge : rules.maxAges()) {
+            long through = rulings.times().committedBy(loop.platform.wallMillis() - maxAge.millis());
+            if (through > 0) {
+                wanted.add(Removal.ofPrefix(tenant.id(), tenant.name(), maxAge.prefix(), through, maxAge.orderedBy()));
+            }
+        }
+        return wanted;
+    }
+
+    private void enact(HostedShard shard, @Nullable Ruling ruling, Runnable committed) {
+        Set<Id128> busy = duties(shard.id).busy;
+        if (ruling != null && busy.add(ruling.tenantId())) {
+            begun++;
+            Runnable free = () -> busy.remove(ruling.tenantId());
+            approvals.propose(shard, ruling, null,
+                    position -> shard.awaitCommit(position.index(), loop.now() + loop.timeouts.request(), () -> {
+                        free.run();
+                        committed.run();
+                    }, free), _ -> free.run());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.hawser.engine.removals;
+
+import dev.hawser.directory.accounts.TenantRules;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.protocol.log.TimeMarks;
+import dev.hawser.storage.DamagedException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when a shard's leader makes a {@link TimeMark}: hourly while events come, so that a later retention finds their age, and
+ * more often under a short one. On the loop.
+ */
+final class MarkSchedule {
+    private static final long LONGEST_MILLIS = TimeUnit.HOURS.toMillis(1);
+    private static final long SHORTEST_MILLIS = 1000;
+    /** A member refuses a mark that is behind its own clock, so one is dated ahead, and further after each failure. */
+    private static final long MOST_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
+    private static final int MOST_ENTRIES_SEARCHED = 16;
+
+    private final Loop loop;
+    private final long startedAt;
+    private long intervalMillis = LONGEST_MILLIS;
+    /** The same, by the tenants that have been noted since the last one. */
+    private long nextIntervalMillis = LONGEST_MILLIS;
+    private long leadMillis = SHORTEST_MILLIS;
+    /** The index of the newest mark when one was last due. */
+    private long triedAfter = -1;
+    /** No event lies between the newest mark and this entry. */
+    private @Nullable LogPosition quietThrough;
+
+    MarkSchedule(Loop loop) {
+        this.loop = loop;
+        startedAt = loop.now();
+    }
+
+    /** Takes the rules of each of the shard's tenants in turn, over and over. */
+    void note(TenantRules rules, boolean isLast) {
+        for (TenantRules.MaxAge maxAge : rules.maxAges()) {
+            nextIntervalMillis = Math.clamp(maxAge.millis() / TimeMarks.PRECISION, SHORTEST_MILLIS, nextIntervalMillis);
+        }
+        if (isLast) {
+            intervalMillis = nextIntervalMillis;
+            nextIntervalMillis = LONGEST_MILLIS;
+        }
+    }
+
+    @Nullable
+    TimeMark due(HostedShard shard) {
+        TimeMarks times = loop.store.rulings(shard.id).times();
+        long nowMillis = loop.platform.wallMillis();
+        long sinceMillis = times.marks().isEmpty()
+                ? TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt)
+                : nowMillis - times.newest().timeMillis();
+        boolean isFirstWanted = times.marks().isEmpty() && intervalMillis < LONGEST_MILLIS;
+        if ((sinceMillis < intervalMillis && !isFirstWanted) || !mayHaveEventsAfter(shard, times.newest().through())) {
+            return null;
+        }
+        leadMillis = triedAfter == times.lastIndex() ? Math.min(2 * leadMillis, MOST_LEAD_MILLIS) : SHORTEST_MILLIS;
+        triedAfter = times.lastIndex();
+        return new TimeMark(shard.committed(), nowMillis + leadMillis);
+    }
+
+    /** Otherwise marks, the expiries that they cause and the archiving of both would keep an idle shard busy for ever. */
+    private boolean mayHaveEventsAfter(HostedShard shard, long marked) {
+        if (shard.replica.log().committed().equals(quietThrough)) {
+            return false;
+        }
+        boolean found = shard.committed() - marked > MOST_ENTRIES_SEARCHED;
+        try {
+            for (long index = shard.committed(); index > marked && !found; index--) {
+                Entry entry = loop.store.entry(shard.id, index);
+                found = entry == null || entry.body() instanceof EventsBody;
+            }
+        } catch (DamagedException unknown) {
+            found = true;
+        }
+        quietThrough = found ? null : shard.replica.log().committed();
+        return found;
+    }
+}

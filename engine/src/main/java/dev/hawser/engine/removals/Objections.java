@@ -1,0 +1,104 @@
+package dev.hawser.engine.removals;
+
+import dev.hawser.api.EraseOrder;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.RuleBook;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.accounts.TenantRules;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.Rulings;
+import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.wire.WireReader;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a ruling by one member's directory, clock and committed log. Each method returns null if it has no objection. */
+final class Objections {
+    private static final Reply.Failure NOT_ORDERED = Reply.Failure.of(ErrorCode.FORBIDDEN,
+            "nobody with that right has ordered this");
+    private static final Reply.Failure OTHER_TIME = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "the caller's clock is over " + EraseOrder.VALID_MINUTES + " minutes from this node's");
+    /** A mark that is too late keeps events too long. One that is too early is never approved. */
+    private static final long LATEST_MARK_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+    private final Directory directory;
+    private final HostedShard shard;
+    private final Rulings rulings;
+    private final long nowMillis;
+
+    Objections(Loop loop, HostedShard shard) {
+        this.shard = shard;
+        directory = loop.directory;
+        rulings = loop.store.rulings(shard.id);
+        nowMillis = loop.platform.wallMillis();
+    }
+
+    Reply.@Nullable Failure to(Ruling ruling, @Nullable EraseOrder order) {
+        Tenant tenant = directory.tenant(ruling.tenant());
+        if (directory.level() < Build.FOURTH_LEVEL) {
+            return NOT_ORDERED;
+        } else if (ruling instanceof TimeMark mark) {
+            return isTrue(mark) ? null : OTHER_TIME;
+        } else if (tenant == null || !tenant.id().equals(ruling.tenantId()) || !tenant.shards().contains(shard.id)) {
+            return NOT_ORDERED;
+        }
+        TenantRules rules = directory.rules().of(tenant.name());
+        if (ruling instanceof Removal removal) {
+            return to(removal, order, tenant, rules);
+        }
+        Hold hold = (Hold) ruling;
+        boolean ordered = hold.held()
+                ? rules.holds().stream().anyMatch(held -> held.on(tenant).equals(hold))
+                : rules.released().contains(hold.id());
+        return ordered ? null : NOT_ORDERED;
+    }
+
+    private boolean isTrue(TimeMark mark) {
+        return mark.through() <= shard.committed() && mark.timeMillis() >= nowMillis
+                && mark.timeMillis() <= nowMillis + LATEST_MARK_MILLIS;
+    }
+
+    private Reply.@Nullable Failure to(Removal removal, @Nullable EraseOrder order, Tenant tenant, TenantRules rules) {
+        boolean ordered = switch (removal.scope()) {
+            case STREAM -> order != null && isSigned(removal, order, tenant);
+            case PREFIX -> hasExpired(removal, rules.maxAge(removal.name()));
+            case TENANT -> removal.orderedBy().equals(rules.deletedBy());
+        };
+        if (!ordered) {
+            return NOT_ORDERED;
+        } else if (order != null && !order.isCurrent(nowMillis)) {
+            return OTHER_TIME;
+        }
+        // A recovery can lose a hold from the directory or from the shard, so it counts in either.
+        Hold hold = rules.holds().stream().map(held -> held.on(tenant)).filter(held -> held.stops(removal)).findFirst()
+                .orElse(rulings.stopping(removal));
+        if (hold != null) {
+            return Reply.Failure.of(ErrorCode.HELD, "the stream is under hold " + hold.id());
+        }
+        return directory.archive() == null ? Reply.Failure.of(ErrorCode.BAD_REQUEST, RuleBook.NEEDS_ARCHIVE) : null;
+    }
+
+    private boolean isSigned(Removal removal, EraseOrder order, Tenant tenant) {
+        Hash digest = WireReader.whole(order.digest(directory.cluster().toString(), tenant.name(), removal.name()),
+                Hash::read);
+        Credential signer = directory.signer(order.name(), digest, order.signature(), nowMillis);
+        return signer != null && signer.mayErase(tenant.name()) && signer.name().equals(removal.orderedBy())
+                && tenant.shards().shardOf(removal.name()) == shard.id
+                && !removal.name().startsWith(Limits.RESERVED_PREFIX);
+    }
+
+    private boolean hasExpired(Removal removal, TenantRules.@Nullable MaxAge maxAge) {
+        return maxAge != null && maxAge.orderedBy().equals(removal.orderedBy())
+                && removal.through() <= rulings.times().committedBy(nowMillis - maxAge.millis());
+    }
+}

@@ -1,0 +1,153 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.removals.Approvals;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes requests to erase a stream through its shard's leader, one at a time for each stream. On the loop. */
+final class Erasures {
+    private static final int MOST_PER_TENANT = 32;
+    private static final Reply.Failure TOO_MANY = Reply.Failure.burst("the tenant has too many erasures under way");
+    private static final Reply.Failure UNKNOWN = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+            "the leader lost its majority or its place before the erasure was confirmed; retry it");
+
+    private final ShardSet shards;
+    private final Loop loop;
+    private final Approvals approvals;
+    /** By tenant and stream's key: those who wait behind the erasure that is under way. */
+    private final Map<Id128, Map<Id128, List<Erasure>>> underWay = new HashMap<>();
+
+    Erasures(ShardSet shards, Approvals approvals) {
+        this.shards = shards;
+        this.approvals = approvals;
+        loop = shards.loop;
+    }
+
+    /** From any thread. */
+    static Reply.@Nullable Failure problem(Request.Erase request) {
+        String problem = Limits.nameProblem("stream name", request.stream());
+        if (problem == null && request.stream().startsWith(Limits.RESERVED_PREFIX)) {
+            problem = "saved positions and groups cannot be erased";
+        } else if (problem == null && request.order() == null) {
+            problem = "an erasure must be signed, which takes the key itself and not a pass";
+        }
+        return problem == null ? null : Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+    }
+
+    /** From any thread. */
+    void start(HostedShard shard, Request.Erase request, Admitted admitted, Consumer<Reply> reply) {
+        loop.post(new Erasure(shard, request, admitted, reply)::begin);
+    }
+
+    private final class Erasure {
+        private final HostedShard shard;
+        private final Request.Erase request;
+        private final Admitted admitted;
+        private final Consumer<Reply> reply;
+        private final Id128 tenantId;
+        private final Id128 streamKey;
+        private final Proposer proposer;
+        private final long deadline;
+        private long term;
+
+        Erasure(HostedShard shard, Request.Erase request, Admitted admitted, Consumer<Reply> reply) {
+            this.shard = shard;
+            this.request = request;
+            this.admitted = admitted;
+            this.reply = reply;
+            tenantId = admitted.owner().id();
+            streamKey = UnsequencedAppend.streamKey(tenantId, request.stream());
+            proposer = admitted.appends().proposer;
+            deadline = admitted.permit().checkedAt() + loop.timeouts.request();
+        }
+
+        void begin() {
+            if (!shard.isAnswering() || !shard.row.takesProposals() || loop.now() - deadline > 0) {
+                reply.accept(shard.refusal());
+                return;
+            }
+            Map<Id128, List<Erasure>> ofTenant = underWay.getOrDefault(tenantId, Map.of());
+            List<Erasure> behind = ofTenant.get(streamKey);
+            long proposed = proposer.holding(streamKey);
+            if (behind != null) {
+                behind.add(this);
+            } else if (proposed != 0 && proposer.version(streamKey) == Removal.ERASED_VERSION) {
+                shard.awaitCommit(proposed, deadline, this::begin, () -> reply.accept(UNKNOWN));
+            } else if (ofTenant.size() == MOST_PER_TENANT) {
+                reply.accept(TOO_MANY);
+            } else {
+                underWay.computeIfAbsent(tenantId, _ -> new HashMap<>()).put(streamKey, new ArrayList<>());
+                term = shard.replica.term();
+                lookUp();
+            }
+        }
+
+        private void lookUp() {
+            // A read of the archive that is overdue is refused, and may still come back.
+            CompletableFuture<Runnable> next = new CompletableFuture<>();
+            var _ = next.thenAccept(loop::post);
+            Pending lookup = new Pending(loop, admitted.permit(), answer -> next.complete(() -> end(answer))) {
+                @Override
+                Payer payer() {
+                    return admitted.payer();
+                }
+            };
+            loop.platform.offloadLookup(() -> Pages.serve(shard, shards, lookup, history -> {
+                long version = history.head(shard.id, streamKey).version();
+                next.complete(() -> decide(version));
+                return null;
+            }));
+        }
+
+        private void decide(long version) {
+            if (!shard.isAnswering() || !shard.row.leadsIn(term)) {
+                end(shard.refusal());
+            } else if (version == Removal.ERASED_VERSION) {
+                end(new Reply.Erased(proposer.token(shard.replica.log().committed(), tenantId), false, true));
+            } else {
+                approvals.propose(shard,
+                        Removal.ofStream(tenantId, request.tenant(), request.stream(),
+                                admitted.permit().credential().name()),
+                        request.order(), position -> awaitCommit(position, version > 0), this::end);
+            }
+        }
+
+        private void awaitCommit(LogPosition position, boolean hadEvents) {
+            proposer.erasing(streamKey, position.index());
+            shard.awaitCommit(position.index(), loop.now() + loop.timeouts.request(), () -> {
+                boolean stands = !shard.isDropped() && shard.replica.log().holds(position);
+                if (stands) {
+                    proposer.erased(position.index());
+                }
+                end(stands ? new Reply.Erased(proposer.token(position, tenantId), hadEvents, false) : UNKNOWN);
+            }, () -> end(UNKNOWN));
+        }
+
+        private void end(Reply answer) {
+            reply.accept(answer);
+            Map<Id128, List<Erasure>> ofTenant = Objects.requireNonNull(underWay.get(tenantId));
+            Objects.requireNonNull(ofTenant.remove(streamKey)).forEach(next -> loop.later(next::begin));
+            if (ofTenant.isEmpty()) {
+                underWay.remove(tenantId);
+            }
+        }
+    }
+}

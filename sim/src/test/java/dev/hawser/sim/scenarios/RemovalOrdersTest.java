@@ -1,0 +1,121 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.STREAM;
+import static dev.hawser.sim.scenarios.Stage.TENANT;
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.Passes;
+import dev.hawser.directory.accounts.RuleBook;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Call;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemovalOrdersTest {
+    private static final Id128 HOLD = new Id128(7, 7);
+    private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+    @Test
+    void aStreamIsErasedOnceHoweverOftenItIsAsked() {
+        Removing.play((s, r) -> {
+            List<Call> calls = Stream.generate(() -> s.send(s.a, r.signed(r.eraser, STREAM))).limit(3).toList();
+            assertEquals(List.of(false, true, true), calls.stream()
+                    .map(call -> assertInstanceOf(Reply.Erased.class, s.await(call)).duplicate()).sorted().toList());
+            assertEquals(List.of(STREAM), r.committed(Removal.class).stream().map(Removal::name).toList());
+            s.a.kill();
+            assertTrue(r.erase(STREAM).duplicate());
+            assertFalse(r.erase("never-written").hadEvents());
+            s.a.start();
+        });
+    }
+
+    @Test
+    void erasingTakesTheRightAnArchiveAndARecentSignature() {
+        Stage.play(s -> {
+            Removing r = new Removing(s);
+            assertEquals(RuleBook.NEEDS_ARCHIVE, assertRefused(r.tryErase(STREAM), ErrorCode.BAD_REQUEST).message());
+            assertEquals(RuleBook.NEEDS_ARCHIVE, r.order(new Change.DeleteTenant(TENANT)));
+            assertEquals(RuleBook.NEEDS_ARCHIVE, r.order(new Change.SetRetention(TENANT, "", 1)));
+            new Archivist(s.world, s.operator).setArchive();
+            s.run(SECOND);
+            assertRefused(s.ask(s.a, r.signed(s.key, STREAM)), ErrorCode.FORBIDDEN);
+            Request.Erase unsigned = new Request.Erase(r.eraser, TENANT, STREAM);
+            assertRefused(s.ask(s.a, unsigned), ErrorCode.BAD_REQUEST);
+            assertRefused(s.ask(s.a, Passes.sign(unsigned, s.world.cluster().toString(),
+                    s.world.trueMillis() - TimeUnit.MINUTES.toMillis(11))), ErrorCode.BAD_REQUEST);
+            assertRefused(s.ask(s.a, new Request.Erase(r.eraser, TENANT, STREAM, r.signed(r.eraser, "other").order())),
+                    ErrorCode.FORBIDDEN);
+            assertRefused(r.tryErase(Limits.POSITION_PREFIX + "billing"), ErrorCode.BAD_REQUEST);
+            assertEquals(List.of(), r.committed(Removal.class));
+        });
+    }
+
+    @Test
+    void aHoldStopsAllThreeRemovalsUntilItIsReleased() {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.PlaceHold(TENANT, HOLD, "acc")));
+            assertRefused(r.tryErase(STREAM), ErrorCode.HELD);
+            assertNotNull(r.order(new Change.DeleteTenant(TENANT)));
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 1)));
+            s.never(10 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+            r.erase("elsewhere");
+            assertNull(r.order(new Change.ReleaseHold(TENANT, HOLD)));
+            s.until("the events expire", () -> r.committed(Removal.class).size() == 2);
+            assertTrue(r.erase(STREAM).hadEvents());
+            assertNull(r.order(new Change.DeleteTenant(TENANT)));
+            s.until("the shard deletes the tenant", () -> s.e.boot().store().rulings(0).isDeleted(r.tenant().id()));
+            assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.ERASED);
+            assertNotNull(r.order(new Change.CreateTenant(TENANT, new Id128(1, 2), 1, 0)));
+            assertNotNull(r.order(new Change.PlaceHold(TENANT, new Id128(8, 8), "")));
+        });
+    }
+
+    @Test
+    void eventsExpireAtTheirAgeAndThenTheShardRests() {
+        Removing.play((s, r) -> {
+            s.commit();
+            long written = s.committed(s.a);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 20)));
+            s.never(19 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+            s.within(6 * SECOND, "the event expires",
+                    () -> r.committed(Removal.class).stream().anyMatch(removal -> removal.through() >= written));
+            s.run(30 * SECOND);
+            int rulings = r.committed(Ruling.class).size();
+            s.never(60 * SECOND, "an idle shard rules", () -> r.committed(Ruling.class).size() > rulings);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void theWrongClocksOfALeaderAndAnotherMemberExpireNothing(int years) {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 60)));
+            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
+            Stream.of(s.a, s.b).forEach(machine -> machine.setClockError(years * YEAR_MILLIS));
+            s.commit();
+            s.never(15 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+            Stream.of(s.a, s.b).forEach(machine -> machine.setClockError(0));
+            s.never(15 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+        });
+    }
+}
