@@ -131,7 +131,7 @@ The model passed at once. These came from the simulator's random recoveries, fro
 
 The aim was less code, and that was missed. The leap, the accepted loss's states and the repeated vouches are gone. But halting, polling, setting aside and rewinding are new, and do what an operator did by hand, or nobody did.
 
-## A refusal that was not traced
+## A refusal that came from the test's reader
 
 One run of `hawser torture --seconds 50 --seed 1303 --nodes 6 --shards 80 --rate 100 --put-back --faults kill,move,old-disk,pause` gave `lost_in_restore` to a feed reader that began after the recovery.
 Nine more passed. So did four whose reader was changed to take 24,407 small pages in all after the recovery, and to try many of their cursors at every node. `FeedsAcrossHistoriesTest` scripts three guesses, and each passed with no change to the engine.
@@ -141,6 +141,18 @@ Nine more passed. So did four whose reader was changed to take 24,407 small page
 | A replica of the old history does not know the cursor's, and calls it lost | It needs a quorum read first, and no majority of its history answers. One that passes that read must say "lost": after a second put-back, no replica will ever know that history. |
 | A quorum read passes at a former member, or across a change of history | The change drops the replica, and a dropped replica's answer is replaced by `misrouted`. |
 | A page has the new history's entries under the old one's name | A replica answers only once it has committed the entry that seats it, and that entry names the history. |
+
+The guesses looked at the engine, and at the reader as it was by then. A place is called lost in only two ways.
+
+- **It has a hash,** a replica lacks that entry after a quorum read, and the place names another history than that replica's. A page that was asked for with no wait passed a quorum read itself, so that takes a recovery between two pages.
+  With a wait, a replica that missed the recovery may serve what it had committed. Its reader has then seen entries that are lost, and is rightly told so.
+- **It has no hash,** and is past what the histories surely share. After a put-back that is nothing, so a reader's second page is refused.
+
+The only feed that torture reads after a put-back is the bank's, and until `078df3cc` it paged by bare index. On `d4f85c73` the same command fails with that reader put back, with this very refusal, and passes without it; each ran once.
+The first run's build was not recorded, so it is an inference that it had the old reader. It was listed two hours after that commit.
+
+Both refusals had the same words, which hid the difference. A bare index now gets its own. In the simulator's recoveries, a reader pages at random nodes throughout,
+and `OneHistory` fails if its cursor is refused while the shard's chain holds it.
 
 ## Not chosen
 

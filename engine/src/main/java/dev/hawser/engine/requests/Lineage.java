@@ -50,15 +50,17 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
     }
 
     private Reply.@Nullable Failure loss(Anchor seen, long kept, long shared) {
-        return seen.index() <= kept
-                ? null
-                : new Reply.Failure(ErrorCode.LOST_IN_RESTORE,
-                        "the cursor is past entries that a recovery or a restore lost: "
-                                + (shared == 0
-                                        ? "shard " + shard + " must be read again from its start"
-                                        : "shard " + shard + " was kept through entry " + shared)
-                                + "; its reader may have seen events that are gone, and can go on by accepting that loss",
-                        0, shared);
+        if (seen.index() <= kept) {
+            return null;
+        }
+        String why = seen.fingerprint() == Anchor.UNKNOWN
+                ? "a bare index, or a cursor of 0.1.0, cannot show that it is from after a recovery or a restore"
+                : "the cursor is past entries that a recovery or a restore lost";
+        return new Reply.Failure(ErrorCode.LOST_IN_RESTORE,
+                why + ": shard " + shard
+                        + (shared == 0 ? " must be read again from its start" : " was kept through entry " + shared)
+                        + "; its reader may have seen events that are gone, and can go on by accepting that loss",
+                0, shared);
     }
 
     /** A token has its term, so the directory alone can tell whether a restore lost it, whichever shard it is of. Null if none did. */

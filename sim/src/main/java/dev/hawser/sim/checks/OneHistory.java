@@ -1,5 +1,6 @@
 package dev.hawser.sim.checks;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -118,7 +119,23 @@ public final class OneHistory extends Check {
             require(page.head() >= ids(floor, read.stream()).size() && page.head() <= all.size()
                     && given.equals(all.subList(0, (int) page.head()).reversed().subList(0, given.size())),
                     () -> call + " gives " + given + " of " + all);
+        } else if (call.request instanceof Request.Feed feed) {
+            require(!deniesCursor(reply) || !hasEntry(floor, feed.seen()),
+                    () -> call + " gets " + reply + ", and nothing of its cursor is lost");
+            // With a wait, a replica that has missed the recovery may still give what it had committed.
+            require(!(reply instanceof Reply.FeedPage page) || feed.waitMillis() > 0
+                    || hasEntry(tip, page.anchorAt(page.through())), () -> call + " ends in another history");
         }
+    }
+
+    public static boolean deniesCursor(Reply reply) {
+        return reply instanceof Reply.Failure failure
+                && (failure.code() == ErrorCode.LOST_IN_RESTORE || failure.code() == ErrorCode.BAD_TOKEN);
+    }
+
+    private static boolean hasEntry(Fact last, Anchor anchor) {
+        Fact fact = at(last, anchor.index());
+        return anchor.index() == 0 || (fact != null && anchor.matches(fact.entry.position().anchor()));
     }
 
     /** The log that ends with an entry, newest first. */

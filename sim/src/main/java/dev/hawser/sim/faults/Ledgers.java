@@ -17,13 +17,15 @@ import dev.hawser.sim.world.History.Fact;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A tenant with two streams on each shard, for {@link Disasters}. It writes and reads at any node, and keeps some old cursors. */
+/** A tenant with two streams on each shard, for {@link Disasters}. It writes, reads and pages its feed at any node, and keeps some old cursors. */
 final class Ledgers {
     private static final String TENANT = "ledgers";
     private static final int MOST_CURSORS = 32;
@@ -33,6 +35,8 @@ final class Ledgers {
     private final World world;
     private final Dice dice;
     private final List<Bookmark> bookmarks = new ArrayList<>();
+    /** By shard, where the reader of the feed is. */
+    private final Map<Integer, Anchor> places = new HashMap<>();
     private String key = "";
     private int events;
 
@@ -64,7 +68,25 @@ final class Ledgers {
                 world.call(boot, new Request.Read(key, TENANT, stream(shard), 0, dice.among(1, 3, 100), true, null),
                         _ -> {});
             }
+            if (dice.oneIn(3)) {
+                readOn(boot, shard);
+            }
         }
+    }
+
+    /** The reader often begins again, so its cursors are made on both sides of a recovery, and by nodes that have missed one. */
+    private void readOn(Boot boot, int shard) {
+        Anchor seen = places.getOrDefault(shard, Anchor.START);
+        world.call(boot,
+                new Request.Feed(key, TENANT, null, shard, seen.index(), dice.among(1, 3, 100), dice.among(0, 1, 500),
+                        seen),
+                reply -> {
+                    if (reply instanceof Reply.FeedPage page) {
+                        places.put(shard, dice.oneIn(16) ? Anchor.START : page.anchorAt(page.through()));
+                    } else if (OneHistory.deniesCursor(reply)) {
+                        places.remove(shard);
+                    }
+                });
     }
 
     private String stream(int shard) {

@@ -101,6 +101,24 @@ class FeedsAcrossHistoriesTest {
         });
     }
 
+    /** Two histories may have parted anywhere before a put-back, so only a hash shows which one a reader is in. */
+    @Test
+    void aReaderThatBeginsAfterAPutBackNeedsMoreThanAnIndex() {
+        Stage.play(SHAPE, s -> {
+            putBack(s, s::commit);
+            recover(s, 0, s.nodes);
+            s.commit();
+            Machine leader = s.leader(s.nodes);
+            Reply.FeedPage first = assertInstanceOf(Reply.FeedPage.class,
+                    s.ask(leader, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 1, 0)));
+
+            assertInstanceOf(Reply.FeedPage.class, s.ask(leader, feed(s, first.anchorAt(first.through()), 0)));
+            Reply bare = s.ask(leader, new Request.Feed(s.key, Stage.TENANT, null, 0, first.through(), 1, 0));
+            assertTrue(Stage.assertRefused(bare, ErrorCode.LOST_IN_RESTORE).message().startsWith("a bare index"));
+            s.endsDown();
+        });
+    }
+
     /** The last recovery kept events that the reader has never seen, at places that its cursor has passed. */
     @Test
     void aReaderOfARecoveryThatWasItselfLostStartsAgain() {
