@@ -85,7 +85,9 @@ final class LossBudget {
         for (Machine machine : world.machines()) {
             review(machine);
             boolean gone = topology.node(machine.node).removed() && topology.hostedShards(machine.node).isEmpty();
-            if (!gone && (!machine.isIntact() || isRemoved(machine))) {
+            if (gone) {
+                leftOut.remove(machine);
+            } else if (!machine.isIntact() || isRemoved(machine)) {
                 lost.add(machine.node);
             }
         }
