@@ -48,6 +48,8 @@ final class LogAudit {
         final Set<Integer> asking = new HashSet<>();
         /** By member, an entry that differs from a committed one. */
         final Map<Integer, LogPosition> rivals = new TreeMap<>();
+        /** Those that a leader showed in its own term. Only these are acted on without a majority. */
+        final Map<Integer, LogPosition> leadersRivals = new TreeMap<>();
         /** By member that refuses this leader's entries, its commit. After a restart it signs nothing later. */
         final Map<Integer, Long> commits = new TreeMap<>();
         long comparedAt;
@@ -179,7 +181,7 @@ final class LogAudit {
             open.comparedAt = loop.now();
             askToConfirm(open);
             open.rivals.forEach((node, rival) -> ask(open, node, rival, () -> startAgain(open, rival)));
-            LogPosition ofLeader = open.rivals.get(replica.leader());
+            LogPosition ofLeader = open.leadersRivals.get(replica.leader());
             if (ofLeader != null && !log.history().equals(replica.history())) {
                 // The recovery that this replica has entered chose the leader's log, and may have no majority without it.
                 loop.later(() -> {
@@ -196,6 +198,7 @@ final class LogAudit {
                 loop.alarm(TIED);
             }
             open.rivals.clear();
+            open.leadersRivals.clear();
             open.commits.forEach((node, index) -> set.host.send(node, new Message.RepairRequest(shard.id, index)));
             open.commits.clear();
             // These are answered in any term. They show a member's entry at the commit, or the next if that one is trimmed,
@@ -218,7 +221,10 @@ final class LogAudit {
         ask(open, loop.self(), log.holds(open.last) ? open.last : log.last(), () -> close(open));
     }
 
-    /** Looks in a member's message for an entry that differs from a committed one. */
+    /**
+     * Looks in a member's message for an entry that differs from a committed one. That includes messages which the replica rejects, since
+     * its own term or log may be what is wrong. Those only ever lead to a question, which a majority must answer.
+     */
     void compare(int from, Message.ForShard message) {
         Doubt open = doubt;
         if (open == null) {
@@ -227,7 +233,7 @@ final class LogAudit {
         switch (message) {
             case Message.Ack ack -> {
                 if (isRival(ack.synced())) {
-                    open.rivals.merge(from, ack.synced(), LogAudit::earlier);
+                    noteRival(open, from, ack.synced(), ack.term() == shard.replica.term());
                 }
                 if (ack.resendAfter() > 0) {
                     open.commits.put(from, ack.resendAfter());
@@ -235,12 +241,19 @@ final class LogAudit {
             }
             case Message.RepairResponse response -> response.batch().entries().stream()
                     .filter(entry -> isRival(entry.position()) || followsARival(entry)).findFirst()
-                    .ifPresent(entry -> open.rivals.merge(from, entry.position(), LogAudit::earlier));
+                    .ifPresent(entry -> noteRival(open, from, entry.position(), true));
             case Message.CosignRequest request when from == shard.replica.leader()
                     && votesIn(request.body().generation()) ->
                 compareWithLeader(open, request.body().position());
             default -> {
             }
+        }
+    }
+
+    private void noteRival(Doubt open, int from, LogPosition rival, boolean isCurrent) {
+        open.rivals.merge(from, rival, LogAudit::earlier);
+        if (isCurrent && from == shard.replica.leader()) {
+            open.leadersRivals.merge(from, rival, LogAudit::earlier);
         }
     }
 

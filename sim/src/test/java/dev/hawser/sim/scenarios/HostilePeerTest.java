@@ -49,6 +49,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,9 +82,8 @@ class HostilePeerTest {
         });
     }
 
-    /** B commits nothing after it hears of C's new key, so the audit of its log stays open. */
-    @Test
-    void aRivalCommitOfAnUnknownGenerationDuringAnAudit() {
+    /** B commits nothing after it hears of C's new key, so the audit of its log stays open. The script gets a rival of B's commit. */
+    private static void playDuringAnAudit(BiConsumer<Stage, LogPosition> script) {
         Stage.play(s -> {
             s.commit(s.a);
             s.settle();
@@ -93,10 +93,26 @@ class HostilePeerTest {
             s.rotate(s.c);
             s.until("B hears of it", () -> s.b.boot().engine().directory().isRetired(s.c.node, floor));
             LogPosition own = s.replica(s.b).log().committed();
-            LogPosition rival = new LogPosition(own.term(), own.index(), Hash.ZERO);
-            s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
-                    new Message.CosignRequest(0, new CheckpointBody(0, rival, 7)));
+            script.accept(s, new LogPosition(own.term(), own.index(), Hash.ZERO));
             dam.remove();
+        });
+    }
+
+    @Test
+    void aRivalCommitOfAnUnknownGenerationDuringAnAudit() {
+        playDuringAnAudit((s, rival) -> s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
+                new Message.CosignRequest(0, new CheckpointBody(0, rival, 7))));
+    }
+
+    /** A leader may have acked, before it led, a tail that has since been replaced. */
+    @Test
+    void theLeadersAckOfAnEarlierTermDuringAnAudit() {
+        playDuringAnAudit((s, rival) -> {
+            var seat = s.replica(s.b).incarnation();
+            s.assertRejected(Rejection.STALE_TERM, s.a.signer(), s.b,
+                    new Message.Ack(0, rival.term() - 1, new LogPosition(rival.term() - 1, rival.index(), rival.hash()),
+                            s.replica(s.a).incarnation(), -1, false, 0));
+            s.never(5 * SECOND, "B gives up its seat", () -> !s.replica(s.b).incarnation().equals(seat));
         });
     }
 
