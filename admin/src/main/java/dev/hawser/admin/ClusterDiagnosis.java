@@ -103,7 +103,7 @@ final class ClusterDiagnosis {
                 node -> node.state() == NodeState.DRAINING && topology.hostedShards(node.id()).isEmpty());
         List<Integer> unknown = vacated.stream()
                 .filter(node -> !answered(node) && ArchiveSummary.of(status).location() != null).toList();
-        List<Integer> reading = vacated.stream().filter(node -> !status.lastCopies(node).isEmpty()).toList();
+        List<Integer> reading = vacated.stream().filter(node -> status.state(node).equals("draining")).toList();
         about(unknown, Level.NOTE, "Drained and down, so it may keep the last copies outside the archive: %s.",
                 "Start it, or run `hawser node remove %s` if it is gone for good.");
         about(reading, Level.NOTE, "Draining until it has read back what only it and the archive keep: %s.",

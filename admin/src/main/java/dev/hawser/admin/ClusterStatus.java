@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ public final class ClusterStatus {
     private final Map<Integer, String> silent;
     private final SilentNodes silentNodes;
     private final List<ShardStatus> shards;
+    private final Map<Integer, List<Integer>> lastCopies = new ConcurrentHashMap<>();
 
     /** {@code silent} holds the reason for each node that gave no report. */
     public ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent) {
@@ -258,10 +260,14 @@ public final class ClusterStatus {
     /** The shards that lose events if this node's disk goes, and the archive has damaged them. None if it did not answer. */
     public List<Integer> lastCopies(int node) {
         NodeStatus own = reports.get(node);
-        return own == null ? List.of() : own.kept().lastCopies(node, topology(), other -> {
-            NodeStatus report = reports.get(other);
-            return report == null || report.damaged() ? KeptLogs.NONE : report.kept();
-        });
+        return own == null
+                ? List.of()
+                : lastCopies.computeIfAbsent(node, _ -> own.kept().lastCopies(node, topology(), this::surelyKeptBy));
+    }
+
+    private KeptLogs surelyKeptBy(int node) {
+        NodeStatus report = reports.get(node);
+        return report == null || report.damaged() ? KeptLogs.NONE : report.kept();
     }
 
     /** The shards that count on one of these nodes, and would have no majority to count on without them all. */

@@ -46,12 +46,15 @@ public record KeptLogs(Map<Integer, Log> byShard) {
 
     private static boolean isCovered(Log own, Stream<Log> others) {
         long through = own.readBack;
+        long archived = own.certified;
         for (Log other : others.sorted(Comparator.comparingLong(Log::trimmed)).toList()) {
             if (other.trimmed <= through) {
                 through = Math.max(through, other.committed);
             }
+            // A node that has restarted, or is cut off, may not know of the last certificates.
+            archived = Math.max(archived, Math.min(other.certified, own.committed));
         }
-        return through >= own.certified;
+        return through >= archived;
     }
 
     public WireWriter write(WireWriter out) {

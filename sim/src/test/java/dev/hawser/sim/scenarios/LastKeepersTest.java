@@ -18,6 +18,7 @@ import static dev.hawser.sim.scenarios.Keepers.votes;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.archive.volume.ChainPage;
@@ -143,6 +144,25 @@ class LastKeepersTest {
             s.until("D leads", () -> s.replica(s.d).takesProposals());
             s.moveAndWait(s.d, s.a, s.e);
             assertEquals(List.of(s.a), s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
+        });
+    }
+
+    /** C has the volume's entries, but loses power before it has stored that their certificate is committed. */
+    @Test
+    void soIsOneThatHasForgottenThatTheVolumeIsArchived() {
+        Archiving.playKeeping((s, _) -> {
+            s.world.localRetentionBytes = 1;
+            restart(s, List.of(s.a, s.b));
+            Archiving.commit(s, s.newAppend());
+            s.until("C knows of the volume", () -> s.replica(s.c).log().archived() != null);
+            s.c.cutPower();
+            s.until("the others trim", () -> Archiving.trimmed(s.a) > 0 && Archiving.trimmed(s.b) > 0);
+            s.world.localRetentionBytes = 0;
+            s.isolate(s.c);
+            s.c.start();
+            s.assume(s.replica(s.c).log().archived() == null);
+            assertFalse(mayGo(s, s.c));
+            s.network.heal();
         });
     }
 
