@@ -12,6 +12,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityChain;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Key;
+import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.ClientOptions.Detour;
@@ -39,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** An operator's session with a cluster: it reads the status, and signs and submits orders. Not thread-safe. */
 public final class Admin implements AutoCloseable {
@@ -56,12 +58,14 @@ public final class Admin implements AutoCloseable {
     private final HawserClient client;
     private final AdminClient calls;
     private final Evidence evidence;
+    private final boolean takesOldKeys;
     private boolean clockIsChecked;
 
-    private Admin(Path file, List<Detour> detours) throws IOException {
+    private Admin(Path file, List<Detour> detours, boolean takesOldKeys) throws IOException {
+        this.takesOldKeys = takesOldKeys;
         profile = Profile.load(file);
         secrets = new AuthoritySecrets(file);
-        Profile session = secrets.forSession(profile);
+        Profile session = secrets.forSession(takesOldKeys ? withoutRotations(profile) : profile);
         certificate = session.certificate();
         client = HawserClient.connect(session.withSeeds(ProfileFile.seedsAfter(profile.seeds(), detours)),
                 ClientOptions.defaults().withDetours(detours)
@@ -71,12 +75,30 @@ public final class Admin implements AutoCloseable {
     }
 
     public static Admin connect(Path profile) throws IOException {
-        return connect(profile, PendingMove.load(profile).stream().map(PendingMove::detour).toList());
+        return connect(profile, false);
+    }
+
+    /** @param takesOldKeys whether this session believes the retired keys of nodes that the profile does not know as removed */
+    static Admin connect(Path profile, boolean takesOldKeys) throws IOException {
+        return new Admin(profile, PendingMove.load(profile).stream().map(PendingMove::detour).toList(), takesOldKeys);
     }
 
     /** It asks the first detour's node first, because no other may be where the directory says. */
     static Admin connect(Path profile, List<Detour> detours) throws IOException {
-        return new Admin(profile, detours);
+        return new Admin(profile, detours, false);
+    }
+
+    /** Another such session, by the profile as it is now. */
+    Admin reconnect() throws IOException {
+        return connect(secrets.profile(), takesOldKeys);
+    }
+
+    private static Profile withoutRotations(Profile profile) {
+        Retirements known = profile.retirements();
+        return profile.withRetirements(new Retirements(known.version(), known.authorityFloor(),
+                known.removedNodes().stream().collect(Collectors.toMap(node -> node, known::keyFloor)),
+                known.authorityKeys(), known.directoryMembers(), known.directoryGeneration(), known.routesVersion(),
+                known.shardSigners()));
     }
 
     /** Asks every node of the {@linkplain #directory() directory} for its report. */

@@ -23,7 +23,7 @@ public abstract class AdminCommand extends HawserCommand {
     @Override
     protected final void run() throws Exception {
         checkUsage();
-        try (Admin admin = Admin.connect(adminProfile())) {
+        try (Admin admin = Admin.connect(adminProfile(), takesOldKeys())) {
             try {
                 run(admin);
             } finally {
@@ -36,6 +36,11 @@ public abstract class AdminCommand extends HawserCommand {
 
     protected Path adminProfile() {
         return profilePath();
+    }
+
+    /** See {@link Admin#connect(Path, boolean)}. */
+    boolean takesOldKeys() {
+        return false;
     }
 
     /** Refuses bad usage, before anything is dialled. */

@@ -1,12 +1,16 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -38,6 +42,9 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--put-back", description = "With --accept-loss: every data folder has been put back from a copy, so recover every shard, even if that brings back revoked credentials. It needs no nodes.")
     private boolean putBack;
 
+    @Option(names = "--old-keys", description = "With --put-back: the nodes' keys were put back too, and have been retired since. Believe them for this run, and then rotate them. Make sure first that only your nodes answer at their addresses.")
+    private boolean oldKeys;
+
     @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. It may be repeated.")
     private List<Integer> from = new ArrayList<>();
 
@@ -64,9 +71,15 @@ public final class NodeVouch extends AdminCommand {
             throw CliException.usage(
                     "--gone, --without-roster, --put-back, --from, --without-archive and --dry-run go with --accept-loss");
         }
+        requireUsage(putBack || !oldKeys, "--old-keys goes with --put-back");
         if (nodes.isEmpty() && !putBack) {
             throw CliException.usage("name one or more nodes");
         }
+    }
+
+    @Override
+    boolean takesOldKeys() {
+        return oldKeys;
     }
 
     @Override
@@ -79,9 +92,45 @@ public final class NodeVouch extends AdminCommand {
                     .ifPresent(node -> {
                         throw CliException.failed("node " + node + " is running, so leave out `--gone " + node + "`");
                     });
+            if (oldKeys) {
+                onOldKeys(admin, status).forEach(node -> report(status, node));
+            }
             acceptLoss(admin, status, new TreeSet<>(putBack ? status.reports().keySet() : nodes));
+            if (oldKeys && !dryRun) {
+                try (Admin recovered = admin.reconnect()) {
+                    repeatRotations(recovered);
+                }
+            }
         } else {
             vouch(admin, status);
+        }
+    }
+
+    /** The nodes that stay, and may use a key which the profile knows as retired. */
+    private List<Integer> onOldKeys(Admin admin, ClusterStatus status) {
+        Retirements known = admin.profile().retirements();
+        return status.topology().members().stream().filter(node -> node.keyFloor() < known.keyFloor(node.id()))
+                .map(NodeEntry::id).filter(node -> known.keyFloor(node) != KeyRank.NONE_VALID && !gone.contains(node))
+                .toList();
+    }
+
+    /** So no profile has to forget a retirement. */
+    private void repeatRotations(Admin admin) throws InterruptedException {
+        Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
+        while (true) {
+            ClusterStatus status = Waiting.outlast(deadline, admin::status);
+            List<Integer> due = onOldKeys(admin, status);
+            if (due.isEmpty()) {
+                return;
+            }
+            Rotation rotation = new Rotation(admin, admin.authority());
+            rotation.start(status, due);
+            if (!rotation.await(deadline, terminal()).none()) {
+                throw CliException
+                        .failed("the old keys of " + Names.nodes(due) + " are not all retired after " + seconds
+                                + " s; start what is down, and run this again");
+            }
+            terminal().note("Rotated the keys of " + Names.nodes(due) + " again.");
         }
     }
 

@@ -135,7 +135,7 @@ final class Salvage {
         if (directoryIsDue && !consent.dryRun && ProfileFile.rewind(profile, status.directory())) {
             terminal.note(profile
                     + " knew of those orders, and has been rewritten. Run `hawser trust refresh` on other profiles.");
-            try (Admin rewound = Admin.connect(profile)) {
+            try (Admin rewound = admin.reconnect()) {
                 admin = rewound;
                 status = admin.survey();
                 return recoverAll();
