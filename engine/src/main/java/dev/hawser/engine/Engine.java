@@ -24,6 +24,7 @@ import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.engine.loop.Slices;
 import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.recovery.DirectoryRewind;
@@ -51,6 +52,7 @@ import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.pools.Reservation;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
@@ -400,7 +402,7 @@ public final class Engine {
 
     /** A new one, for a thread of the caller's own. */
     public PositionLags positionLags() {
-        return new PositionLags(shards, loop.store);
+        return new PositionLags(shards, loop.store, wanted -> new Slices(loop, Urgency.UPKEEP, wanted));
     }
 
     /** For reading what may be archived. */

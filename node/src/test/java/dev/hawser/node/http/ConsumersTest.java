@@ -24,9 +24,13 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.Worker;
 import dev.hawser.directory.records.Access;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.node.Await;
 import dev.hawser.protocol.group.Roster;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,6 +97,20 @@ class ConsumersTest {
         positions.reset("whole", true);
         positions.delete("stream");
         assertEquals(0, behind(lags, "laggard"));
+    }
+
+    @Test
+    void theBudgetPaysForASurvey() {
+        tenant("surveyed", 64);
+        Engine engine = cluster.nodes.node(1).engine();
+        PositionLags lags = engine.positionLags();
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long work = Duration.ofSeconds(1).toNanos();
+        long paid = engine.counters().get(Counters.Kind.BACKGROUND_NANOS);
+        for (long began = threads.getCurrentThreadCpuTime(); threads.getCurrentThreadCpuTime() - began < work;) {
+            behind(lags, "surveyed");
+        }
+        Await.until("it is charged", () -> engine.counters().get(Counters.Kind.BACKGROUND_NANOS) - paid > work / 2);
     }
 
     @Test
