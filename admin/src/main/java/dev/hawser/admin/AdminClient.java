@@ -63,6 +63,10 @@ public final class AdminClient {
     public static final String READMIT = "readmit";
     public static final String CONSENT = "level-consent";
     public static final String ARCHIVE_FLUSH = "archive-flush";
+    /** A flush that always cuts a volume. */
+    public static final String ARCHIVE_CUT = "archive-cut";
+    /** One that also takes the ids of removed events out of the heads. */
+    public static final String ARCHIVE_SWEEP = "archive-sweep";
     public static final String ARCHIVED_RECOVERIES = "archived-recoveries";
     public static final String ARCHIVE_RECOVERIES = "archive-recoveries";
     public static final int RECOVERIES_PER_CALL = 512;
@@ -277,9 +281,9 @@ public final class AdminClient {
     }
 
     /** Asks a leader to archive what these shards had committed when it first heard the id. Gives those that it has. */
-    public CompletableFuture<List<Integer>> flushArchive(int node, Id128 flush, List<Integer> shards) {
+    public CompletableFuture<List<Integer>> flushArchive(int node, String kind, Id128 flush, List<Integer> shards) {
         return client.withTimeout(PATIENCE)
-                .callAsync(node, ARCHIVE_FLUSH, flush.write(new WireWriter()).list(shards, Shards::write).toBytes())
+                .callAsync(node, kind, flush.write(new WireWriter()).list(shards, Shards::write).toBytes())
                 .thenApply(bytes -> WireReader.leading(bytes, in -> in.list(shards.size(), Shards::read)));
     }
 

@@ -321,7 +321,11 @@ public final class Engine {
      * {@link RequestRefusedException} unless this node leads the shard until then.
      */
     public CompletableFuture<Void> archiveFlush(int shard) {
-        return atReplica(shard, archiver::flush);
+        return archiveFlush(shard, Archiver.Depth.EVENTS);
+    }
+
+    public CompletableFuture<Void> archiveFlush(int shard, Archiver.Depth depth) {
+        return atReplica(shard, (hosted, done) -> archiver.flush(hosted, depth, done));
     }
 
     /** Begins to rid this node's files of each shard's entries through an index, once they are archived. */

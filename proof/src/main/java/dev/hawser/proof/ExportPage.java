@@ -37,7 +37,7 @@ public final class ExportPage {
         try {
             count = in.i64();
             while (items.size() < count) {
-                Entry own = in.bool() ? Entry.read(cluster, in) : null;
+                Entry own = in.bool() ? Entry.readWithStubs(cluster, in) : null;
                 Header header = own == null ? Header.read(in) : own.header();
                 items.add(new Item(header, own == null ? header.position(cluster) : own.position(), own));
             }

@@ -164,20 +164,20 @@ public final class CutFinder {
             }
             base.kept().forEach(page -> Fetch.patiently(() -> objects.page(page)));
             if (readsVolumes) {
-                audit(objects, base.digest(), undermined);
+                audit(objects, base, undermined);
             }
             return new Cut.Certified(certificate, base);
         }
     }
 
     /** After a stumble it goes on from the last base that held. */
-    private void audit(ShardObjects objects, Hash newest, Set<Hash> checked) {
-        Hash[] next = {newest};
+    private void audit(ShardObjects objects, Base newest, Set<Hash> checked) {
+        Hash[] next = {newest.digest()};
         while (!next[0].equals(Hash.ZERO) && !audited.contains(next[0])) {
             Hash from = next[0];
             Fetch.patiently(() -> {
                 try {
-                    ArchiveAudit.verify(objects, from, audited, proofs::verifies, base -> {
+                    ArchiveAudit.verify(objects, newest, from, audited, proofs::verifies, base -> {
                         checked.add(base.digest());
                         next[0] = base.previous();
                         progress.accept(base.volumeBytes());

@@ -187,7 +187,7 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
 
     static byte[] checked(PageRef page, byte[] bytes, int shard) {
         if (!page.matches(bytes)) {
-            throw StoreException.wrong("shards/" + shard + "/" + page.object(),
+            throw StoreException.wrong(ShardObjects.name(shard, page.object()),
                     "the " + page.length() + " bytes at " + page.offset() + " have another hash");
         }
         return bytes;

@@ -12,15 +12,64 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's objects in a store. Every call may wait for it, and throw {@link StoreException}. */
 public record ShardObjects(ObjectStore store, Hash cluster, int shard) implements Source {
     private static final int MAX_BASE_BYTES = 4 << 20;
+    private static final HexFormat HEX = HexFormat.of();
+    private static final Pattern OBJECT = Pattern.compile("shards/[0-9]+/([0-9a-f]{16})-([0-9]{1,9})");
+    private static final Pattern BASE = Pattern.compile("shards/[0-9]+/base-([0-9a-f]{64})");
 
     /** Shards and attempts are spread over many prefixes, since a store limits the requests for each. */
     public String name(ObjectId object) {
-        return "shards/" + shard + "/" + object;
+        return name(shard, object);
+    }
+
+    static String name(int shard, ObjectId object) {
+        return object.edition() == 0
+                ? "shards/" + shard + "/" + object
+                : purgedFolder(shard) + object + "/" + HEX.toHexDigits(object.edition());
+    }
+
+    /** Of all that nodes write. */
+    public String folder() {
+        return "shards/" + shard + "/";
+    }
+
+    /** Of all that purges write. */
+    public static String purgedFolder(int shard) {
+        return "purged/" + shard + "/";
+    }
+
+    public String editionsFolder(ObjectId object) {
+        return purgedFolder(shard) + object + "/";
+    }
+
+    @Override
+    public List<ObjectId> editions(ObjectId original) {
+        String folder = editionsFolder(original);
+        return store.stream(folder, "").map(item -> item.name().substring(folder.length()))
+                .filter(name -> name.matches("[0-7][0-9a-f]{15}"))
+                .map(name -> original.inEdition(HexFormat.fromHexDigitsToLong(name))).toList().reversed();
+    }
+
+    /** The original that has this name, if it is the name of one. */
+    public @Nullable ObjectId parse(String name) {
+        Matcher parts = OBJECT.matcher(name);
+        return parts.matches()
+                ? new ObjectId(HexFormat.fromHexDigitsToLong(parts.group(1)), Integer.parseInt(parts.group(2)))
+                : null;
+    }
+
+    /** The same for a base. */
+    public @Nullable Hash parseBase(String name) {
+        Matcher parts = BASE.matcher(name);
+        return parts.matches() ? Hash.parse(parts.group(1)) : null;
     }
 
     /** Whether that is the name of the attempt's volume, or of an object with its tables. */
@@ -29,7 +78,7 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
     }
 
     public String baseName(Hash digest) {
-        return "shards/" + shard + "/base-" + digest;
+        return folder() + "base-" + digest;
     }
 
     /** The base that has this digest. */

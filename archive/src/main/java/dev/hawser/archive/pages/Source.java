@@ -10,6 +10,11 @@ public interface Source {
     /** Those bytes, or fewer if the object ends first. */
     byte[] read(ObjectId object, int offset, int length);
 
+    /** The {@link Edition}s of an object that the store lists, the newest first. */
+    default List<ObjectId> editions(ObjectId original) {
+        return List.of();
+    }
+
     /** The bytes of each, which lie wholly inside their objects. A source that is far away fetches them at once. */
     default List<byte[]> readAll(List<Extent> extents) {
         return extents.stream().map(extent -> read(extent.object, extent.offset, extent.length)).toList();

@@ -22,17 +22,21 @@ public final class ArchiveAudit {
      */
     public static void verify(ShardObjects objects, Hash newest, BiPredicate<Seal, Hash> verifies,
             Consumer<Base> checked) {
-        verify(objects, newest, Set.of(), verifies, checked);
+        verify(objects, objects.base(newest), newest, Set.of(), verifies, checked);
     }
 
-    /** The same, but only as far back as any of the bases that an earlier audit began with. */
-    public static void verify(ShardObjects objects, Hash newest, Set<Hash> audited, BiPredicate<Seal, Hash> verifies,
+    /** The same from a base at or under the newest, but only as far back as any of the bases that an earlier audit began with. */
+    public static void verify(ShardObjects objects, Base newest, Hash from, Set<Hash> audited,
+            BiPredicate<Seal, Hash> verifies,
             Consumer<Base> checked) {
         VolumeBuffer buffer = new VolumeBuffer();
-        for (Base base = objects.base(newest); base != null && !audited.contains(base.digest());) {
+        for (Base base = objects.base(from); base != null && !audited.contains(base.digest());) {
             Base previous = before(objects, base);
-            requireSame(objects, base,
-                    BaseBuilder.checking(objects, previous, base, verifies, buffer).build());
+            if (base.end().index() > newest.sweptThrough()) {
+                requireSame(objects, base, BaseBuilder.checking(objects, previous, base, verifies, buffer).build());
+            } else {
+                PurgedVolume.checks(objects, base, firstAfter(previous), newest, verifies).forEach(Runnable::run);
+            }
             checked.accept(base);
             base = previous;
         }
@@ -40,6 +44,10 @@ public final class ArchiveAudit {
 
     public static @Nullable Base before(ShardObjects objects, Base base) {
         return base.previous().equals(Hash.ZERO) ? null : objects.base(base.previous());
+    }
+
+    public static long firstAfter(@Nullable Base previous) {
+        return previous == null ? 1 : previous.end().index() + 1;
     }
 
     public static void requireSame(ShardObjects objects, Base claimed, Base made) {

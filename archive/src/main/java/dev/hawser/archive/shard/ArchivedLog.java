@@ -8,6 +8,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Header;
@@ -46,6 +47,7 @@ public final class ArchivedLog {
     private final Base base;
     private final IndexTables tables;
     private final PageReader volumePages;
+    private final Coverage removals;
     private @Nullable LogOrderReader inLogOrder;
     private @Nullable TenantReader byTenant;
     /** The rows of a range of one stream's versions, each under its last. The range may be read from either end. */
@@ -54,8 +56,18 @@ public final class ArchivedLog {
     private boolean expectedBackward;
     private NavigableMap<Long, VersionRow> expected = Collections.emptyNavigableMap();
 
-    /** The two readers have caches of their own, so that a long read does not push out what appends need. */
+    /** One that knows only the base's own removals. */
     public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
+        this(cluster, base, indexPages, volumePages, new ArchivedRemovals(base, indexPages));
+    }
+
+    /**
+     * The two readers have caches of their own, so that a long read does not push out what appends need.
+     *
+     * @param removals committed ones. An entry is given as a stub only if a purge has made it one, and these cover it.
+     */
+    public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Coverage removals) {
+        this.removals = removals;
         this.cluster = cluster;
         this.base = base;
         tables = new IndexTables(base.index(), indexPages);
@@ -70,14 +82,14 @@ public final class ArchivedLog {
         if (index > base.logOrderThrough()) {
             return byTenant();
         } else if (inLogOrder == null) {
-            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages);
+            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages, removals);
         }
         return inLogOrder;
     }
 
     private TenantReader byTenant() {
         if (byTenant == null) {
-            byTenant = new TenantReader(cluster, tables, volumePages);
+            byTenant = new TenantReader(cluster, tables, volumePages, removals);
         }
         return byTenant;
     }
@@ -109,7 +121,7 @@ public final class ArchivedLog {
     }
 
     public Entry entry(long index) {
-        return Entry.read(cluster, new WireReader(readerOf(index).encoding(index)));
+        return Entry.readWithStubs(cluster, new WireReader(readerOf(index).encoding(index)));
     }
 
     public EntryView view(long index) {

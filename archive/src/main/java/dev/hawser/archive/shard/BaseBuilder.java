@@ -16,7 +16,6 @@ import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.archive.TenantLayout;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Rulings;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
 import java.util.Objects;
@@ -43,10 +42,13 @@ public final class BaseBuilder {
     private final StoredVolume volume;
     private final PageWriter pages;
     private final VolumeRows rows;
+    private final long sweptBefore;
     /** Returns whether the volume has been read. Null from then on. */
     private @Nullable BooleanSupplier scan;
     private @Nullable TableUpdate index;
     private @Nullable TableUpdate heads;
+    private boolean sweeps;
+    private @Nullable IdSweep sweep;
 
     private BaseBuilder(ShardObjects objects, @Nullable Base previous, StoredVolume volume,
             BiPredicate<Seal, Hash> verifies, boolean uploads, VolumeBuffer buffer) {
@@ -57,6 +59,7 @@ public final class BaseBuilder {
         this.objects = objects;
         this.previous = previous;
         this.volume = volume;
+        sweptBefore = previous == null ? 0 : previous.sweptThrough();
         pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads);
         rows = new VolumeRows(objects, previous, verifies);
         scan = volume.isByTenant()
@@ -73,7 +76,14 @@ public final class BaseBuilder {
     /** Takes only where the volume lies from {@code claimed}. The caller compares the result with it. */
     public static BaseBuilder checking(ShardObjects objects, @Nullable Base previous, Base claimed,
             BiPredicate<Seal, Hash> verifies, VolumeBuffer buffer) {
-        return new BaseBuilder(objects, previous, StoredVolume.of(claimed), verifies, false, buffer);
+        return new BaseBuilder(objects, previous, StoredVolume.of(claimed), verifies, false, buffer)
+                .sweeping(claimed.isSwept());
+    }
+
+    /** Says whether to write all heads anew, without the ids of removed events, if there have been removals since that was last done. */
+    public BaseBuilder sweeping(boolean wanted) {
+        sweeps = wanted;
+        return this;
     }
 
     /** Returns the base once it is complete. */
@@ -81,9 +91,7 @@ public final class BaseBuilder {
         if (index == null) {
             readSome();
         } else if (heads == null) {
-            heads = index.step()
-                    ? update(HEADS, AT_ONCE, previous == null ? List.of() : previous.heads(), List.of(), rows.heads())
-                    : null;
+            heads = index.step() ? beginHeads(previous == null ? List.of() : previous.heads()) : null;
         } else if (heads.step()) {
             return finish(index, heads.tables());
         }
@@ -116,6 +124,18 @@ public final class BaseBuilder {
                 before == null ? List.of() : before.merges(), rows.index());
     }
 
+    /** Returns null if it needs another step. */
+    private @Nullable TableUpdate beginHeads(List<Table> before) {
+        if (!sweeps || rows.rulings.lastRemoval() <= sweptBefore) {
+            return update(HEADS, AT_ONCE, before, List.of(), rows.heads());
+        } else if (sweep == null) {
+            sweep = new IdSweep(pages.reader(), before, rows.heads(), rows.rulings, sweptBefore);
+        }
+        return sweep.step()
+                ? TableUpdate.ofAll(HEADS, before, rows.heads(), rows.end.index(), pages, sweep::clean)
+                : null;
+    }
+
     private TableUpdate update(TableKind kind, TableUpdate.Pace pace, List<Table> tables, List<LongMerge> merges,
             List<Row> added) {
         return new TableUpdate(volume.isByTenant() ? kind : kind.asEarly(), pace, tables, merges, added,
@@ -129,12 +149,12 @@ public final class BaseBuilder {
                 ? null
                 : new TenantLayout(previous == null ? 0 : previous.logOrderThrough(),
                         Stream.concat(volume.objects().stream(), pages.written().stream()).toList(), volume.owners(),
-                        updated.longMerges());
+                        updated.longMerges(), sweep == null ? sweptBefore : rows.end.index());
         Base base = new Base(objects.shard(), previous == null ? Hash.ZERO : previous.digest(), volume.attempt(),
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,
                         rows.timeMillis),
-                updated.tables(), headTables, layout, previous == null ? Rulings.NONE : previous.rulings());
+                updated.tables(), headTables, layout, rows.rulings);
         byte[] encoded = base.toBytes();
         pages.settle(objects.baseName(Base.digest(encoded)), encoded, encoded.length);
         return base;

@@ -39,6 +39,13 @@ record IndexTables(List<Table> tables, PageReader pages) {
         return Objects.requireNonNull(Tables.ceiling(pages, of(index), key)).page();
     }
 
+    /** Of its bodies, by number. */
+    Stream<PageRow> pagesOfVolume(long end) {
+        byte[] last = Keys.page(new PageRow.Id(end, Integer.MAX_VALUE));
+        return rows(end, end, Keys.page(new PageRow.Id(end, 0)), last)
+                .filter(row -> Arrays.compareUnsigned(row.key(), last) < 0).map(row -> PageRow.decode(row.value()));
+    }
+
     /** As {@link ArchivedLog#skipTo}, for a tenant whose last entry is {@code last}. */
     long skipTo(Id128 tenant, Sought sought, long from, long last) {
         int searched = 0;

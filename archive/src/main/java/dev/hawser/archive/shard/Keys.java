@@ -4,6 +4,7 @@ import dev.hawser.archive.table.Row;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.protocol.ids.Id128;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The keys of a shard's tables. A stream's rows lie together, so a busy stream needs few pages in the cache. */
@@ -80,6 +81,19 @@ final class Keys {
     /** To nothing, in the tables of heads. It lists a tenant's streams in order. */
     static byte[] name(Id128 tenantId, byte[] stream) {
         return under(NAME, tenantId, stream.length).put(stream).array();
+    }
+
+    static String streamOf(byte[] nameKey) {
+        return new String(nameKey, STREAM_END, nameKey.length - STREAM_END, StandardCharsets.UTF_8);
+    }
+
+    static boolean isHead(byte[] key) {
+        return key[0] == HEAD;
+    }
+
+    /** Of the stream's key. */
+    static long highHalfOf(byte[] headKey) {
+        return ByteBuffer.wrap(headKey).getLong(1);
     }
 
     /** Whether it is of a kind that is often sought in vain. */

@@ -1,13 +1,17 @@
 package dev.hawser.archive.shard;
 
+import dev.hawser.archive.pages.Editions;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.archive.volume.LogOrderVolume;
+import dev.hawser.archive.volume.PurgedPage;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Coverage;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
@@ -31,15 +35,19 @@ public final class LogOrderReader implements VolumeReader {
     private final long through;
     private final IndexTables tables;
     private final PageReader volumePages;
+    private final Editions editions;
+    private final Coverage removals;
     private @Nullable Slots slots;
     private @Nullable Stretch stretch;
     private @Nullable PageRef stretchPage;
 
-    public LogOrderReader(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
+    public LogOrderReader(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Coverage removals) {
         this.cluster = cluster;
         through = base.logOrderThrough();
         tables = new IndexTables(base.index(), indexPages);
         this.volumePages = volumePages;
+        this.removals = removals;
+        editions = new Editions(volumePages);
     }
 
     @Override
@@ -77,17 +85,37 @@ public final class LogOrderReader implements VolumeReader {
     @Override
     public Stretch stretch(long index) {
         if (stretch == null || index < stretch.firstIndex() || index > stretch.end().index()) {
-            PageRef page = tables.pageAt(Keys.stretch(index), index);
-            boolean near = stretchPage != null && stretchPage.object().equals(page.object())
-                    && Math.abs(stretchPage.offset() - page.offset()) < NEAR_BYTES;
-            int window = volumePages.sharedWindowBytes();
-            byte[] bytes = near || volumePages.hasWindow(page, window)
-                    ? volumePages.inOrder(page, window)
-                    : volumePages.bytes(page);
-            stretch = LogOrderVolume.readStretch(cluster, new WireReader(bytes));
-            stretchPage = page;
+            Row row = Objects.requireNonNull(Tables.ceiling(tables.pages(), tables.of(index), Keys.stretch(index)));
+            stretch = editions.read(List.of(row.page()), found -> {
+                byte[] bytes = fetch(found.getFirst());
+                return found.getFirst().hash().equals(row.page().hash())
+                        ? LogOrderVolume.readStretch(cluster, new WireReader(bytes))
+                        : proved(PurgedPage.read(cluster, bytes), index, Keys.lastIndexOf(row.key()));
+            });
         }
         return stretch;
+    }
+
+    /** Nothing here proves its seal, which whoever is given one checks. */
+    private SealedBatch proved(PurgedPage page, long wanted, long last) {
+        long index = last - page.entries().size();
+        WireReader.require(index >= 0 && index < wanted && page.seal() != null,
+                "a page has other entries than its chain says");
+        for (Entry entry : page.entries()) {
+            PurgedPage.prove(entry, slot(++index).position(), removals);
+        }
+        return new SealedBatch(page.entries(), Objects.requireNonNull(page.seal()));
+    }
+
+    private byte[] fetch(PageRef page) {
+        boolean near = stretchPage != null && stretchPage.object().equals(page.object())
+                && Math.abs(stretchPage.offset() - page.offset()) < NEAR_BYTES;
+        int window = volumePages.sharedWindowBytes();
+        byte[] bytes = near || volumePages.hasWindow(page, window)
+                ? volumePages.inOrder(page, window)
+                : volumePages.bytes(page);
+        stretchPage = page;
+        return bytes;
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.BodyLayout;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -121,7 +122,6 @@ final class LogOrderScan {
         VersionRow place = follow(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
                 block.previous(entry), block.tenantId(entry));
         block.lay(entry, layout);
-        VolumeRows.requireWhole(layout.hasStubs());
         for (int section = 0; section < block.sections(entry); section++) {
             long[] words = new long[2 * block.events(entry, section)];
             block.copyEventKeys(entry, section, words, 0);
@@ -136,7 +136,7 @@ final class LogOrderScan {
     }
 
     private void add(Entry entry) {
-        VolumeRows.requireWhole(entry.body().hasStubs());
+        WireReader.require(!(entry.body() instanceof RulingEntry), "its format cannot record a removal or a hold");
         VersionRow place = follow(entry.position(), entry.header().previous(), entry.body().owner());
         for (EventBatch batch : entry.body().sections()) {
             UnsequencedAppend append = batch.unsequenced();

@@ -10,11 +10,13 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.TenantLayout;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Coverage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches every byte that was written with some volumes, and checks its hash. That includes tables which later ones have taken in,
@@ -24,15 +26,23 @@ public final class ReadBack {
     private static final int CACHE_BYTES = 2 << 20;
 
     private final ShardObjects objects;
+    private final Hash newest;
     private final long after;
     private final VolumeBuffer buffer;
     /** With a cache of its own, since a page that was read long ago proves nothing of the store. */
     private final PageReader pages;
     /** Each returns whether it is done. */
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
+    /** The one that is being read, unless as a {@link PurgedVolume}. */
+    private @Nullable Base asWritten;
 
-    /** Of the volume of that base, and those before it that end past an index. */
-    public ReadBack(ShardObjects objects, Hash base, long after, VolumeBuffer buffer) {
+    /**
+     * Of the volume of that base, and those before it that end past an index.
+     *
+     * @param newest a certified base at or after it, which proves what a purge may have taken
+     */
+    public ReadBack(ShardObjects objects, Hash base, long after, Hash newest, VolumeBuffer buffer) {
+        this.newest = newest;
         this.objects = objects;
         this.after = after;
         this.buffer = buffer;
@@ -48,6 +58,9 @@ public final class ReadBack {
             }
             return steps.isEmpty();
         } catch (StoreException failure) {
+            if (failure.kind() == StoreException.Kind.MISSING && asWritten != null && planAsPurged(asWritten)) {
+                return false;
+            }
             throw failure.kind() != StoreException.Kind.WRONG
                     ? failure
                     : new StoreException(failure.kind(), failure.getMessage()
@@ -65,12 +78,33 @@ public final class ReadBack {
     private void plan(Base base) {
         Base before = ArchiveAudit.before(objects, base);
         TenantLayout layout = base.layout();
+        asWritten = base;
         if (layout == null) {
-            planInLogOrder(base, before == null ? 1 : before.end().index() + 1);
+            planInLogOrder(base, ArchiveAudit.firstAfter(before));
         } else {
             List<PageRef> left = new ArrayList<>(layout.objects());
             steps.add(() -> readSome(left, layout));
         }
+        thenRead(before);
+    }
+
+    /** Returns false if no purge can have been over it. */
+    private boolean planAsPurged(Base base) {
+        Base known = objects.base(newest);
+        if (base.end().index() > known.sweptThrough()) {
+            return false;
+        }
+        Base before = ArchiveAudit.before(objects, base);
+        List<Runnable> checks = PurgedVolume.checks(objects, base, ArchiveAudit.firstAfter(before), known,
+                (_, _) -> true);
+        asWritten = null;
+        steps.clear();
+        checks.forEach(this::then);
+        thenRead(before);
+        return true;
+    }
+
+    private void thenRead(@Nullable Base before) {
         if (before != null && before.end().index() > after) {
             then(() -> plan(before));
         }
@@ -83,7 +117,7 @@ public final class ReadBack {
 
     /** Such a base does not list its objects, so they are reached through its index. */
     private void planInLogOrder(Base base, long first) {
-        LogOrderReader volume = new LogOrderReader(objects.cluster(), base, pages, pages);
+        LogOrderReader volume = new LogOrderReader(objects.cluster(), base, pages, pages, Coverage.NONE);
         then(() -> objects.requirePages(volume.restOfVolume(first).stream().map(LogOrderReader.Piece::page).toList()));
         then(() -> volume.requireSlots(first, base.end().index()));
         Stream.concat(base.index().stream(), base.heads().stream())

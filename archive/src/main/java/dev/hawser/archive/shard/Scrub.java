@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scrub {
     private static final int SAMPLE_BYTES = 256 << 10;
 
-    private final ArchiveCertificate certificate;
+    private volatile ArchiveCertificate certificate;
     private long next;
     private int bytes;
 
@@ -38,6 +38,11 @@ public final class Scrub {
 
     public ArchiveCertificate certificate() {
         return certificate;
+    }
+
+    /** A purge may have deleted the heads of the base that it was drawn from, and left stubs that only a later one accounts for. */
+    public void goOnUnder(ArchiveCertificate newest) {
+        certificate = newest;
     }
 
     /** The entry that it reads next. */

@@ -6,9 +6,9 @@ import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index of the entry with that version
  * @param firstIndex of the stream's first entry
- * @param greatestId of all its archived ids, by length and then by bytes, in UTF-8
+ * @param greatestId of all its archived ids, by length and then by bytes, in UTF-8; or a bound above it, once its event has been removed
+ * @param idIndex of the entry with that id, or 0 if that is not known
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared, and never changed
-public record StreamHead(long version, long index, long firstIndex, byte[] greatestId) {
+public record StreamHead(long version, long index, long firstIndex, byte[] greatestId, long idIndex) {
+    static StreamHead erasedAt(long index) {
+        return new StreamHead(Removal.ERASED_VERSION, index, index, new byte[0], 0);
+    }
 
     /** Null if the base has no event of that stream. */
     public static @Nullable StreamHead find(PageReader pages, Base base, Id128 stream) {
@@ -60,8 +64,7 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
                 key = Arrays.copyOf(row.key(), row.key().length + 1);
             }
         }
-        return found.stream().limit(limit).map(row -> new String(row.key(), prefix.length,
-                row.key().length - prefix.length, StandardCharsets.UTF_8)).toList();
+        return found.stream().limit(limit).map(row -> Keys.streamOf(row.key())).toList();
     }
 
     /** False for an id that cannot be archived. Counters and ids that begin with the time are all such. */
@@ -77,19 +80,39 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
         return id.length != other.length ? id.length - other.length : Arrays.compareUnsigned(id, other);
     }
 
+    boolean isErased() {
+        return version == Removal.ERASED_VERSION;
+    }
+
+    /** Its greatest id is of no earlier entry. */
+    long leastIdIndex() {
+        return Math.max(firstIndex, idIndex);
+    }
+
+    /** No byte of UTF-8 has all its bits set. */
+    StreamHead withoutId() {
+        byte[] bound = new byte[greatestId.length];
+        Arrays.fill(bound, (byte) -1);
+        return new StreamHead(version, index, firstIndex, bound, 0);
+    }
+
     StreamHead with(StreamHead other) {
-        StreamHead later = other.index >= index ? other : this;
-        return new StreamHead(later.version, later.index, Math.min(firstIndex, other.firstIndex),
-                greater(greatestId, other.greatestId));
+        StreamHead later = isErased() || (!other.isErased() && other.index < index) ? this : other;
+        StreamHead withId = later.isErased() ? later : compareIds(greatestId, other.greatestId) >= 0 ? this : other;
+        return new StreamHead(later.version, later.index, Math.min(firstIndex, other.firstIndex), withId.greatestId,
+                withId.idIndex);
     }
 
     byte[] encode() {
-        return new WireWriter(greatestId.length + 32).number(version).number(index).number(firstIndex).bytes(greatestId)
-                .toBytes();
+        WireWriter out = new WireWriter(greatestId.length + 32).number(version).number(index).number(firstIndex)
+                .bytes(greatestId);
+        return (idIndex == 0 ? out : out.number(index - idIndex)).toBytes();
     }
 
     static StreamHead decode(byte[] value) {
         WireReader in = new WireReader(value);
-        return new StreamHead(in.number(), in.number(), in.number(), in.bytes());
+        long version = in.number();
+        long index = in.number();
+        return new StreamHead(version, index, in.number(), in.bytes(), in.hasMore() ? index - in.number() : 0);
     }
 }

@@ -1,22 +1,26 @@
 package dev.hawser.archive.shard;
 
+import dev.hawser.archive.pages.Editions;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.archive.volume.BodyPage;
 import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.PurgedPage;
 import dev.hawser.archive.volume.TenantVolume;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +37,23 @@ final class TenantReader implements VolumeReader {
     /** The most that one reader fetches for itself at a time, and holds apart from the cache. */
     private static final int HELD_BYTES = 8 << 20;
 
+    /** @param edition the object that it came from, if a purge has changed it */
+    private record Held(BodyPage page, @Nullable ObjectId edition) {
+        Held(BodyPage page, PageRef original, PageRef found) {
+            this(page, found.hash().equals(original.hash()) ? null : found.object());
+        }
+    }
+
     private final Hash cluster;
     private final IndexTables tables;
     private final PageReader pages;
+    private final Editions editions;
+    private final Coverage removals;
     private final PageReader.Kind<ChainPage> chainKind;
     private @Nullable ChainPage chain;
     /** The pages of the entries that are expected, which so need no chain. */
     private final Map<Long, PageRow.Id> expected = new HashMap<>();
-    private final Map<PageRow.Id, BodyPage> held = new HashMap<>();
+    private final Map<PageRow.Id, Held> held = new HashMap<>();
     /** The first tenant whose entry was read through the chain, and whether another's was. */
     private @Nullable Id128 tenant;
     private boolean readsAllTenants;
@@ -48,10 +61,12 @@ final class TenantReader implements VolumeReader {
     private long readAheadForOne;
     private long readAheadForAll;
 
-    TenantReader(Hash cluster, IndexTables tables, PageReader pages) {
+    TenantReader(Hash cluster, IndexTables tables, PageReader pages, Coverage removals) {
         this.cluster = cluster;
         this.tables = tables;
         this.pages = pages;
+        this.removals = removals;
+        editions = new Editions(pages);
         chainKind = ChainPage.kind(cluster);
     }
 
@@ -104,14 +119,31 @@ final class TenantReader implements VolumeReader {
             }
         }
         held.clear();
-        pages.decoded(places, BodyPage.KIND).forEach(page -> held.put(ids.get(held.size()), page));
+        editions.read(places, found -> {
+            List<BodyPage> read = pages.decoded(found, BodyPage.KIND);
+            return IntStream.range(0, read.size()).mapToObj(at -> new Held(read.get(at), places.get(at), found.get(at)))
+                    .toList();
+        }).forEach(page -> held.put(ids.get(held.size()), page));
+    }
+
+    private byte[] encoding(Held page, long index) {
+        if (page.edition == null) {
+            return page.page.encoding(index);
+        }
+        try {
+            byte[] encoding = page.page.encoding(index);
+            PurgedPage.prove(PurgedPage.entry(cluster, new WireReader(encoding)), slot(index).position(), removals);
+            return encoding;
+        } catch (MalformedException e) {
+            throw editions.refuted(page.edition, e);
+        }
     }
 
     @Override
     public byte[] encoding(long index) {
-        BodyPage page = held.get(expected.get(index));
+        Held page = held.get(expected.get(index));
         if (page != null) {
-            return page.encoding(index);
+            return encoding(page, index);
         }
         List<ChainPage.Link> rest = chainWith(index).from(index);
         boolean scans = tenant != null;
@@ -124,7 +156,8 @@ final class TenantReader implements VolumeReader {
         boolean scans = tenant != null;
         readsAllTenants = true;
         return new SealedBatch(IntStream.range(0, links.size())
-                .mapToObj(at -> Entry.read(cluster, new WireReader(encoding(links.subList(at, links.size()), scans))))
+                .mapToObj(at -> Entry.readWithStubs(cluster,
+                        new WireReader(encoding(links.subList(at, links.size()), scans))))
                 .toList(),
                 Objects.requireNonNull(links.getLast().seal()));
     }
@@ -132,30 +165,34 @@ final class TenantReader implements VolumeReader {
     /** Of the first of some links of the present page of the chain. The others may be wanted next. */
     private byte[] encoding(List<ChainPage.Link> links, boolean scans) {
         ChainPage.Link link = links.getFirst();
-        if (link.control() != null) {
+        if (link.body() != null) {
             WireWriter out = new WireWriter();
-            controlEntry(cluster, link).write(out);
+            inChain(cluster, link).write(out);
             return out.toBytes();
         }
         tenant = tenant == null ? link.owner() : tenant;
         readsAllTenants |= !link.owner().equals(tenant);
         long volumeEnd = Objects.requireNonNull(chain).volumeEnd();
         PageRow.Id id = new PageRow.Id(volumeEnd, link.page());
-        BodyPage page = held.get(id);
+        Held page = held.get(id);
         if (page == null) {
             PageRef place = tables.pageAt(Keys.page(id), volumeEnd);
-            if (scans && !pages.isCached(place)) {
+            if (scans && !pages.isCached(editions.place(place))) {
                 readAhead(volumeEnd, link.owner());
             }
-            page = pages.atHand(place, BodyPage.KIND);
+            PageRef found = editions.place(place);
+            BodyPage cached = pages.atHand(found, BodyPage.KIND);
+            page = cached != null
+                    ? new Held(cached, place, found)
+                    : null;
         }
         if (page == null) {
             hold(links.stream()
-                    .filter(next -> next.control() == null && (readsAllTenants || next.owner().equals(tenant)))
+                    .filter(next -> next.body() == null && (readsAllTenants || next.owner().equals(tenant)))
                     .map(next -> new PageRow.Id(volumeEnd, next.page())));
             page = Objects.requireNonNull(held.get(id));
         }
-        return page.encoding(link.position().index());
+        return encoding(page, link.position().index());
     }
 
     /** Only once, since other readers may drive it out of the cache. */
@@ -165,15 +202,16 @@ final class TenantReader implements VolumeReader {
         }
         readAheadForOne = volumeEnd;
         readAheadForAll = readsAllTenants ? volumeEnd : 0;
-        byte[] last = Keys.page(new PageRow.Id(volumeEnd, Integer.MAX_VALUE));
-        pages.prefetch(tables.rows(volumeEnd, volumeEnd, Keys.page(new PageRow.Id(volumeEnd, 0)), last)
-                .filter(row -> Arrays.compareUnsigned(row.key(), last) < 0).map(row -> PageRow.decode(row.value()))
-                .filter(row -> readsAllTenants || row.owner() == owner.high()).map(PageRow::page).toList());
+        editions.read(tables.pagesOfVolume(volumeEnd)
+                .filter(row -> readsAllTenants || row.owner() == owner.high()).map(PageRow::page).toList(), found -> {
+                    pages.prefetch(found);
+                    return true;
+                });
     }
 
-    static Entry controlEntry(Hash cluster, ChainPage.Link link) {
+    static Entry inChain(Hash cluster, ChainPage.Link link) {
         Header header = link.header();
         return new Entry(cluster, header.shard(), header.term(), header.index(), header.previous(),
-                Objects.requireNonNull(link.control()));
+                Objects.requireNonNull(link.body()));
     }
 }

@@ -16,6 +16,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.BodyLayout;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireReader;
@@ -124,8 +125,12 @@ final class TenantScan {
             if (link.seal() != null) {
                 rows.endStretch(new SignedHead(header, link.seal()));
             }
-            if (link.control() != null) {
-                rows.control = TenantReader.controlEntry(objects.cluster(), link);
+            if (link.body() instanceof RulingEntry ruling) {
+                rows.addRuling(header.index(), ruling.ruling());
+                addToSpan(link.owner(), new TenantRow(header.index(), header.index(), Usage.NONE, ruling.timeMillis(),
+                        ruling.timeMillis()));
+            } else if (link.body() != null) {
+                rows.control = TenantReader.inChain(objects.cluster(), link);
             } else {
                 awaited.set(links.size());
                 lastWithEvents = header.index();
@@ -171,7 +176,6 @@ final class TenantScan {
                         && Hash.read(in).equals(header.previous()) && link.page() == id.number(),
                 "an entry is not where its chain says");
         layout.read(in.u8(), in);
-        VolumeRows.requireWhole(layout.hasStubs());
         WireReader.require(!in.hasMore() && layout.tenantId().equals(link.owner())
                 && layout.digest(page.array()).equals(header.bodyDigest()), "an entry is not that of its chain");
         return link;
@@ -200,9 +204,12 @@ final class TenantScan {
             }
             usage = name.startsWith(Limits.RESERVED_PREFIX) ? usage : usage.plus(new Usage(keys.size(), size));
         }
-        spans.merge(new Span(layout.tenantId(), index >>> Keys.SHORT_SPAN_BITS),
-                new TenantRow(index, index, usage, leastMillis, greatestMillis), TenantRow::plus);
+        addToSpan(layout.tenantId(), new TenantRow(index, index, usage, leastMillis, greatestMillis));
         rows.timeMillis = index == lastWithEvents ? layout.timeMillis() : rows.timeMillis;
+    }
+
+    private void addToSpan(Id128 tenant, TenantRow entry) {
+        spans.merge(new Span(tenant, entry.firstIndex() >>> Keys.SHORT_SPAN_BITS), entry, TenantRow::plus);
     }
 
     /** Rows with the same key are combined as their table is written. */

@@ -10,6 +10,6 @@ sealed interface VolumeReader permits LogOrderReader, TenantReader {
     /** The stretch that holds an entry. */
     Stretch stretch(long index);
 
-    /** As {@link Entry#read} reads it. */
+    /** As {@link Entry#readWithStubs} reads it. */
     byte[] encoding(long index);
 }

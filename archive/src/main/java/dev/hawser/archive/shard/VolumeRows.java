@@ -9,7 +9,11 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -34,6 +38,7 @@ final class VolumeRows {
     SignedHead tip;
     @Nullable
     Entry control;
+    Rulings rulings;
     long events;
     long timeMillis;
 
@@ -41,6 +46,7 @@ final class VolumeRows {
         this.verifies = verifies;
         end = previous == null ? LogPosition.origin(objects.cluster(), objects.shard()) : previous.end();
         control = previous == null ? null : previous.control();
+        rulings = previous == null ? Rulings.NONE : previous.rulings();
         timeMillis = previous == null ? 0 : previous.totals().timeMillis();
     }
 
@@ -49,11 +55,6 @@ final class VolumeRows {
         WireReader.require(position.index() == end.index() + 1 && previous.equals(end.hash()),
                 "its entries are not one chain");
         end = position;
-    }
-
-    /** A stub has its entry's hash, so nothing else would keep members from trimming events that the volume lacks. */
-    static void requireWhole(boolean hasStubs) {
-        WireReader.require(!hasStubs, "it withholds an entry's events");
     }
 
     /** Of the entry that was last followed. */
@@ -72,8 +73,17 @@ final class VolumeRows {
             indexRows.add(new Row(Keys.event(stream, keys.get(event)), index));
             greatestId = StreamHead.greater(greatestId, ids.get(event));
         }
-        heads.merge(stream, new StreamHead(version, place.index(), place.index(), greatestId), StreamHead::with);
+        heads.merge(stream, new StreamHead(version, place.index(), place.index(), greatestId,
+                place.page() == null ? 0 : place.index()), StreamHead::with);
         events += keys.size();
+    }
+
+    void addRuling(long index, Ruling ruling) {
+        rulings = rulings.with(index, ruling);
+        if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
+            heads.merge(UnsequencedAppend.streamKey(removal.tenantId(), removal.name()), StreamHead.erasedAt(index),
+                    StreamHead::with);
+        }
     }
 
     void addName(Id128 tenantId, String stream) {

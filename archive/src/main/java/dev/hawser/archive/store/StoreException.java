@@ -46,6 +46,11 @@ public final class StoreException extends RuntimeException {
         return missingName;
     }
 
+    /** Whether the store has answered, but not with what it should hold. */
+    public boolean isDamage() {
+        return kind == Kind.MISSING || kind == Kind.WRONG;
+    }
+
     public Kind kind() {
         return kind;
     }

@@ -7,6 +7,7 @@ import dev.hawser.protocol.archive.Table;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class TableUpdate {
     private final Pace pace;
     private final PageReader pages;
     private final PageWriter out;
+    private final UnaryOperator<Row> change;
     private final List<Table> tables;
     private final List<LongMerge> longMerges;
     private @Nullable Writing writing;
@@ -35,6 +37,25 @@ public final class TableUpdate {
     /** @param rows sorted */
     public TableUpdate(TableKind kind, Pace pace, List<Table> tables, List<LongMerge> longMerges, List<Row> rows,
             long lastIndex, PageWriter out) {
+        this(kind, pace, tables, longMerges, out, UnaryOperator.identity());
+        if (!rows.isEmpty()) {
+            writing = new Writing(from(firstMerged(rows.size(), pace.mostRows)), rows, lastIndex, Long.MAX_VALUE);
+        }
+    }
+
+    /** One that merges all the tables, however large, and passes each row through {@code change}. */
+    public static TableUpdate ofAll(TableKind kind, List<Table> tables, List<Row> rows, long lastIndex, PageWriter out,
+            UnaryOperator<Row> change) {
+        TableUpdate update = new TableUpdate(kind, new Pace(Long.MAX_VALUE, false), tables, List.of(), out, change);
+        if (!rows.isEmpty() || !tables.isEmpty()) {
+            update.writing = update.new Writing(update.from(0), rows, lastIndex, Long.MAX_VALUE);
+        }
+        return update;
+    }
+
+    private TableUpdate(TableKind kind, Pace pace, List<Table> tables, List<LongMerge> longMerges, PageWriter out,
+            UnaryOperator<Row> change) {
+        this.change = change;
         this.kind = kind;
         this.pace = pace;
         this.out = out;
@@ -42,10 +63,6 @@ public final class TableUpdate {
         this.longMerges = new ArrayList<>(longMerges);
         pages = out.reader();
         longMergeIsDue = pace.divides;
-        if (!rows.isEmpty()) {
-            int first = firstMerged(rows.size(), pace.mostRows);
-            writing = new Writing(from(first), rows, lastIndex, Long.MAX_VALUE);
-        }
     }
 
     /** Tables that a long merge is reading, and those before them, are left alone. */
@@ -118,7 +135,7 @@ public final class TableUpdate {
         boolean step() {
             long until = Math.min(pauseAtRows, writer.rows() + STEP_ROWS);
             while (writer.rows() < until && merge.nextKey() != null) {
-                writer.add(merge.next());
+                writer.add(change.apply(merge.next()));
             }
             byte[] nextKey = merge.nextKey();
             if (nextKey == null) {

@@ -42,6 +42,11 @@ public final class Tables {
         }
     }
 
+    /** All rows from a key on, without the cache. */
+    public static Iterator<Row> scan(PageReader pages, Table table, byte[] from) {
+        return new TableScan(pages, table, from);
+    }
+
     /** The rows of each range, in order. */
     public static List<List<Row>> rows(PageReader pages, List<Range> ranges) {
         List<List<Row>> found = new ArrayList<>();

@@ -121,9 +121,10 @@ public final class BodyPage implements PageReader.Decoded {
     /** A copy of the encoding of an entry that it has. */
     public byte[] encoding(long index) {
         int place = 0;
-        while (indexes[place] != index) {
+        while (place < size && indexes[place] != index) {
             place++;
         }
+        WireReader.require(place < size, "a page lacks an entry");
         return Arrays.copyOfRange(bytes, bounds[2 * place], bounds[2 * place + 1]);
     }
 

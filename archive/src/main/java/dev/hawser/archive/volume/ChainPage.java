@@ -9,8 +9,8 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SealedBatch;
-import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive entries without their events: what their hashes are made of, their seals, and the control entries in full. Tokens are
+ * Consecutive entries without their events: what their hashes are made of, their seals, and the control entries, removals and holds in full. Tokens are
  * checked, and neighbours passed over, with this alone.
  *
  * @param volumeEnd the last index of its volume
@@ -32,10 +32,10 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
      * One entry.
      *
      * @param page the number of the {@link BodyPage} that has it, in its volume
-     * @param control its body, if it is in no such page
+     * @param body if it is in no such page
      * @param seal if it is the last of a stretch
      */
-    public record Link(Header header, LogPosition position, Id128 owner, int page, @Nullable ControlEntry control,
+    public record Link(Header header, LogPosition position, Id128 owner, int page, @Nullable Body body,
             @Nullable Seal seal) {}
 
     public static PageReader.Kind<ChainPage> kind(Hash cluster) {
@@ -61,12 +61,13 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
                 if (known == owners.size()) {
                     owners.add(Id128.read(in));
                 }
-                Id128 owner = owners.get(known);
-                ControlEntry control = known == 0 ? readControl(in) : null;
+                Body body = known == 0 ? Body.read(in) : null;
+                WireReader.require(body == null || holds(body), "a chain holds events");
+                Id128 owner = body == null ? owners.get(known) : body.owner();
                 Header header = new Header(shard, term, index, previous, Header.ownerTag(owner, index),
-                        control == null ? Hash.read(in) : control.digest());
-                links.add(new Link(header, header.position(cluster), owner, control == null ? in.smallNumber() : -1,
-                        control, index == end - 1 ? seal : null));
+                        body == null ? Hash.read(in) : body.digest());
+                links.add(new Link(header, header.position(cluster), owner, body == null ? in.smallNumber() : -1, body,
+                        index == end - 1 ? seal : null));
                 previous = links.getLast().position.hash();
             }
         }
@@ -74,11 +75,8 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
         return new ChainPage(volumeEnd, links);
     }
 
-    private static ControlEntry readControl(WireReader in) {
-        if (Body.read(in) instanceof ControlEntry control) {
-            return control;
-        }
-        throw new MalformedException("a chain holds events");
+    static boolean holds(Body body) {
+        return body instanceof ControlEntry || body instanceof RulingEntry;
     }
 
     public long firstIndex() {
@@ -114,7 +112,7 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
     @Override
     public int heapBytes() {
         return links.stream().mapToInt(link -> LINK_HEAP_BYTES + (link.seal == null ? 0 : SealedBatch.OVERHEAD_WEIGHT)
-                + (link.control == null ? 0 : link.control.weight())).sum();
+                + (link.body == null ? 0 : link.body.weight())).sum();
     }
 
     /** Writes a volume's chain, as pages of whole stretches. */
@@ -143,8 +141,8 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
             seal.write(out.number(count).number(first.term()));
         }
 
-        void add(ControlEntry control) {
-            control.write(out.number(0));
+        void add(Body body) {
+            body.write(out.number(0));
         }
 
         void add(Id128 owner, Hash bodyDigest, int page) {

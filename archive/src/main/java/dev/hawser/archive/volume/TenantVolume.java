@@ -10,8 +10,9 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
@@ -66,8 +67,8 @@ public final class TenantVolume implements Volume {
         }
     }
 
-    /** A stretch: either one control entry, or items. */
-    private record Sealed(Header first, Seal seal, @Nullable ControlEntry control, List<Item> items) {}
+    /** A stretch: either one entry that lies in the chain, or items. */
+    private record Sealed(Header first, Seal seal, @Nullable Body body, List<Item> items) {}
 
     private final VolumeBuffer buffer;
     private final WireWriter out;
@@ -111,13 +112,14 @@ public final class TenantVolume implements Volume {
     }
 
     private Sealed take(SealedBatch batch) {
-        if (batch.first().body() instanceof ControlEntry control) {
-            return new Sealed(batch.first().header(), batch.seal(), control, List.of());
+        if (ChainPage.holds(batch.first().body())) {
+            return new Sealed(batch.first().header(), batch.seal(), batch.first().body(), List.of());
         }
         List<Item> items = new ArrayList<>();
         for (Entry entry : batch.entries()) {
             entry.write(out.reset());
-            items.add(keep(entry.body().owner(), entry.body().sections().getFirst().unsequenced().stream(),
+            List<EventBatch> sections = entry.body().sections();
+            items.add(keep(entry.body().owner(), sections.isEmpty() ? "" : sections.getFirst().unsequenced().stream(),
                     entry.header().bodyDigest(), out.array(), 0, out.size()));
         }
         return new Sealed(batch.first().header(), batch.seal(), null, items);
@@ -206,8 +208,8 @@ public final class TenantVolume implements Volume {
         ChainPage.Writer chain = new ChainPage.Writer(out, Objects.requireNonNull(end).index());
         for (Sealed stretch : stretches) {
             chain.beginStretch(stretch.first, Math.max(1, stretch.items.size()), stretch.seal);
-            if (stretch.control != null) {
-                chain.add(stretch.control);
+            if (stretch.body != null) {
+                chain.add(stretch.body);
             }
             stretch.items.forEach(item -> chain.add(item.tenant, item.bodyDigest, item.page));
         }

@@ -18,17 +18,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WithheldEventsTest {
     @ParameterizedTest
-    @CsvSource({"true, true", "false, true", "false, false"})
-    void noBaseIsMadeOfAVolumeWithAStubThatNoRemovalCovers(boolean byTenant, boolean asRun) {
+    @CsvSource({"true", "false"})
+    void noBaseIsMadeOfAVolumeWithAStubThatNoRemovalCovers(boolean byTenant) {
         for (Remains left : List.of(Remains.HEADER, Remains.DIGESTS, Remains.ID_KEYS)) {
-            StoreException refusal = assertThrows(StoreException.class, () -> archive(byTenant, asRun, left));
+            StoreException refusal = assertThrows(StoreException.class, () -> archive(byTenant, left));
             assertTrue(refusal.getMessage().endsWith("it withholds an entry's events"), refusal.getMessage());
         }
-        assertEquals(1 + Run.MAX_ENTRIES, archive(byTenant, asRun, Remains.EVENTS).end().index());
+        assertEquals(1 + Run.MAX_ENTRIES, archive(byTenant, Remains.EVENTS).end().index());
     }
 
     /** Leaves that much of the third entry. */
-    private static Base archive(boolean byTenant, boolean asRun, Remains left) {
+    private static Base archive(boolean byTenant, Remains left) {
         SampleShard honest = new SampleShard();
         honest.archive(honest.volume(byTenant, 1, () -> honest.anyEvents(4)));
         SealedBatch whole = honest.log().run(2);
@@ -37,7 +37,7 @@ class WithheldEventsTest {
                 whole.seal());
         Volume volume = Volume.empty(byTenant, new VolumeBuffer());
         volume.add(honest.log().run(1));
-        volume.add(asRun ? Run.of(SampleShard.CLUSTER, cut) : cut);
+        volume.add(cut);
         SampleShard liar = new SampleShard();
         liar.archive(volume);
         return liar.base;

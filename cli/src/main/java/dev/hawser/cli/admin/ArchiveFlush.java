@@ -5,7 +5,6 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.archive.Sizes;
-import dev.hawser.cli.support.CliException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,18 +27,7 @@ public final class ArchiveFlush extends AdminCommand {
         Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
         ClusterStatus status = Waiting.outlast(deadline, admin::status);
         ArchiveStatusCommand.requireLocation(status);
-        Flush flush = new Flush(admin, status.topology().shards().boxed().toList());
-        while (true) {
-            flush.ask(status);
-            status = Waiting.outlast(deadline, admin::status);
-            if (flush.left().isEmpty()) {
-                break;
-            }
-            terminal().progress(flush.progress());
-            if (!deadline.pause()) {
-                throw CliException.failed("after " + seconds + " s, " + flush.whyNotDone(status));
-            }
-        }
+        status = new Flush(admin, status.topology().shards().boxed().toList()).await(deadline, seconds, terminal());
         long bytes = ArchiveSummary.of(status).bytes();
         printRow(new Flushed(status.shards().size(), bytes), "Archived " + Names.count(status.shards().size(), "shard")
                 + " and the directory. The archive holds " + Sizes.of(bytes) + ".");

@@ -1,10 +1,14 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Answers;
 import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeArchive;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.protocol.ids.Id128;
 import java.security.SecureRandom;
 import java.util.Collection;
@@ -19,11 +23,17 @@ import java.util.stream.Collectors;
 /** Has the leaders of some shards archive all that they had committed when they were first asked. */
 final class Flush {
     private final Admin admin;
+    private final String kind;
     private final Id128 id = Id128.random(new SecureRandom());
     private final Set<Integer> left;
     private final int all;
 
     Flush(Admin admin, Collection<Integer> shards) {
+        this(admin, AdminClient.ARCHIVE_FLUSH, shards);
+    }
+
+    Flush(Admin admin, String kind, Collection<Integer> shards) {
+        this.kind = kind;
         this.admin = admin;
         left = new TreeSet<>(shards);
         all = left.size();
@@ -36,9 +46,25 @@ final class Flush {
                 .filter(shard -> status.shard(shard).leader() != 0 && !unaware.contains(status.shard(shard).leader()))
                 .collect(Collectors.groupingBy(shard -> status.shard(shard).leader()));
         Admin.await(Answers.of(byLeader.keySet(),
-                node -> admin.calls().flushArchive(node, id, Objects.requireNonNull(byLeader.get(node)))))
+                node -> admin.calls().flushArchive(node, kind, id, Objects.requireNonNull(byLeader.get(node)))))
                 .given().forEach((node, done) -> done.stream()
                         .filter(Objects.requireNonNull(byLeader.get(node))::contains).forEach(left::remove));
+    }
+
+    /** Asks until all are done, and returns the status then. */
+    ClusterStatus await(Deadline deadline, int seconds, Terminal terminal) throws InterruptedException {
+        ClusterStatus status = Waiting.outlast(deadline, admin::status);
+        while (true) {
+            ask(status);
+            status = Waiting.outlast(deadline, admin::status);
+            if (left.isEmpty()) {
+                return status;
+            }
+            terminal.progress(progress());
+            if (!deadline.pause()) {
+                throw CliException.failed("after " + seconds + " s, " + whyNotDone(status));
+            }
+        }
     }
 
     Set<Integer> left() {

@@ -66,6 +66,16 @@ public final class Archiver {
     /** What an entry counts for in the lag until it has been measured: about that of one small event. */
     private static final long UNMEASURED_BYTES = 256;
 
+    /** What a flush waits for. */
+    public enum Depth {
+        /** Every event, removal and hold is archived. */
+        EVENTS,
+        /** A volume has been cut since it began, even if that holds none. */
+        VOLUME,
+        /** And the heads have been {@link Base#sweptThrough swept} since the last removal. */
+        SWEEP
+    }
+
     public final LocalWipe wipe;
     private final Loop loop;
     private final ShardSet shards;
@@ -130,15 +140,15 @@ public final class Archiver {
     }
 
     /** Completes once the archive has all that the shard had committed anywhere before now. Only a leader can. */
-    public void flush(HostedShard shard, CompletableFuture<Void> done) {
+    public void flush(HostedShard shard, Depth depth, CompletableFuture<Void> done) {
         CompletableFuture<LogPosition> fresh = new CompletableFuture<>();
         fresh.whenComplete((position, refusal) -> loop.later(() -> {
             if (position == null || !leads(shard) || loop.platform.archive() == null) {
                 refuse(done);
             } else if (shard.id == Shards.DIRECTORY) {
-                directory.flush(new Unarchived.Flush(position.index(), done));
+                directory.flush(new Unarchived.Flush(position.index(), depth, done));
             } else {
-                backlog(shard).flushes.add(new Unarchived.Flush(position.index(), done));
+                backlog(shard).flushes.add(new Unarchived.Flush(position.index(), depth, done));
                 backlog(shard).readsAgain = true;
                 takeTurn(shard.id);
             }
@@ -254,11 +264,13 @@ public final class Archiver {
     /** A volume ends by its size, or at a control entry. Every replica keeps the seal there, and so can cut it again. */
     private void cutOrMark(HostedShard shard, Unarchived backlog, ShardObjects objects,
             @Nullable ArchiveCertificate newest) {
-        backlog.dueThrough = backlog.dueThrough > through(newest) ? backlog.dueThrough : shard.committed();
+        backlog.dueThrough = backlog.dueThrough > through(newest)
+                ? backlog.dueThrough
+                : Math.max(shard.committed(), backlog.wantedEnd());
         long control = shard.replica.log().committedControlIndex();
         if (control >= backlog.dueThrough) {
             cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), buffer, proofs, objects, newest, control,
-                    volumeBytes(), backlog.nameIsSpoilt));
+                    volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom()));
         } else {
             shard.replica.mark(backlog.dueThrough);
             takeTurnAfterNextEntry(shard);
@@ -370,8 +382,9 @@ public final class Archiver {
                 || !shard.replica.log().committedHistory()
                         .equals(backlog.published == null ? RecoveryRecord.NONE : backlog.published.history());
         backlog.flushes
-                .removeIf(flush -> !stale && flush.index() <= backlog.look.through() && flush.done().complete(null));
-        if (!stale && !backlog.look.hasEvent()) {
+                .removeIf(
+                        flush -> !stale && flush.isMet(backlog.look, backlog.published) && flush.done().complete(null));
+        if (!stale && !backlog.look.hasEvent() && backlog.wantedEnd() == 0) {
             backlog.waitingSince = null;
             return false;
         }

@@ -3,6 +3,9 @@ package dev.hawser.engine.archive;
 import dev.hawser.engine.archive.Unarchived.Look;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.function.LongSupplier;
@@ -65,6 +68,9 @@ final class LagMeter implements Supplier<@Nullable Look> {
             if (entry == null) {
                 throw new DamagedException(shard, 0); // The replica has been dropped.
             } else if (entry.body() instanceof EventsBody first) {
+                return new Look(look.after(), index - 1, first.timeMillis(), Unarchived.Size.noneThrough(index - 1));
+            } else if (entry.body() instanceof RulingEntry first
+                    && (first.ruling() instanceof Removal || first.ruling() instanceof Hold)) {
                 return new Look(look.after(), index - 1, first.timeMillis(), Unarchived.Size.noneThrough(index - 1));
             }
         }

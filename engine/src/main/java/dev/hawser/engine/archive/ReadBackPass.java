@@ -217,7 +217,8 @@ final class ReadBackPass {
                 target = newest.firstSoundThrough(loop.store, after + 1, searched);
                 ArchiveStatement statement = target.certificate().statement();
                 buffer = Objects.requireNonNullElse(shared.buffers.poll(), buffer);
-                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after, buffer);
+                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after,
+                        newest.certificate().statement().base(), buffer);
             }
             if (!volumes.step()) {
                 return null;

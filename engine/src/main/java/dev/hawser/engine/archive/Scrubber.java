@@ -9,6 +9,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.storage.StoredBase;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,7 +77,7 @@ final class Scrubber {
         }
         if (due || loop.now() - retryAt >= 0) {
             retryAt = loop.now() + RETRY_NANOS;
-            List.copyOf(failing.values()).forEach(this::readSample);
+            List.copyOf(failing.values()).forEach(this::readAgain);
             offered.forEach(this::readOffered);
             offered.clear();
         }
@@ -106,6 +107,15 @@ final class Scrubber {
                 directory = null;
             }
         });
+    }
+
+    private void readAgain(Scrub scrub) {
+        int id = scrub.certificate().statement().shard();
+        StoredBase own = loop.store.trims().base(id);
+        if (own != null && own.base().sweptThrough() > scrub.certificate().through()) {
+            scrub.goOnUnder(own.certificate());
+        }
+        readSample(scrub);
     }
 
     private void readSample(Scrub scrub) {

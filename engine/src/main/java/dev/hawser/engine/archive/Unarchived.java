@@ -12,7 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard's leader knows of the entries that are not yet archived, and what it is doing about them. */
 final class Unarchived {
-    record Flush(long index, CompletableFuture<Void> done) {}
+    record Flush(long index, Archiver.Depth depth, CompletableFuture<Void> done) {
+        boolean isMet(Look look, @Nullable Base published) {
+            if (depth == Archiver.Depth.EVENTS) {
+                return index <= look.through();
+            }
+            return published != null && published.end().index() > index && (depth == Archiver.Depth.VOLUME
+                    || published.sweptThrough() >= Math.min(index, published.rulings().lastRemoval()));
+        }
+    }
 
     /** A base that is in the store, and the seals so far on its statement. */
     static final class Proposal {
@@ -75,6 +83,17 @@ final class Unarchived {
     /** When this leader first saw that a volume will be needed; null while none will. */
     @Nullable
     Long waitingSince;
+
+    /** The least end of a volume that a flush insists on, or 0. */
+    long wantedEnd() {
+        return flushes.stream().filter(flush -> flush.depth != Archiver.Depth.EVENTS)
+                .mapToLong(flush -> flush.index + 1).max().orElse(0);
+    }
+
+    long sweepsFrom() {
+        return flushes.stream().filter(flush -> flush.depth == Archiver.Depth.SWEEP).mapToLong(flush -> flush.index + 1)
+                .min().orElse(Long.MAX_VALUE);
+    }
 
     Unarchived(long now) {
         ledSince = now;

@@ -3,6 +3,7 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.archive.volume.TenantVolume;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.directory.Build;
@@ -31,19 +32,25 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final VolumeBuffer buffer;
     private final boolean mayGoByTenant;
     private final boolean nameIsSpoilt;
+    private final long sweepsFrom;
     private long next;
     private @Nullable Base previous;
     private @Nullable Volume volume;
     private @Nullable Long attempt;
     private @Nullable BaseBuilder builder;
 
-    /** @param nameIsSpoilt whether an earlier try may have left a bad upload under the volume's usual name */
+    /**
+     * @param nameIsSpoilt whether an earlier try may have left a bad upload under the volume's usual name
+     * @param sweepsFrom the heads are swept if the volume reaches this entry
+     */
     VolumeCutter(Loop loop, Runnable pause, VolumeBuffer buffer, Proofs proofs, ShardObjects objects,
-            @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt) {
+            @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt,
+            long sweepsFrom) {
         this.loop = loop;
         this.pause = pause;
         this.buffer = buffer;
         this.nameIsSpoilt = nameIsSpoilt;
+        this.sweepsFrom = sweepsFrom;
         mayGoByTenant = loop.directory.level() >= Build.FOURTH_LEVEL;
         this.proofs = proofs;
         this.objects = objects;
@@ -71,13 +78,16 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     }
 
     private void uploadSome(Volume full) {
+        boolean sweeps = next > sweepsFrom && full instanceof TenantVolume;
         if (attempt == null) {
             attempt = nameIsSpoilt
                     ? loop.platform.random().nextLong()
-                    : full.usualAttempt(previous == null ? Hash.ZERO : previous.digest());
+                    : full.usualAttempt(previous == null ? Hash.ZERO : previous.digest(), sweeps);
         }
         StoredVolume stored = full.uploadSome(objects, attempt, pause);
-        builder = stored == null ? null : BaseBuilder.writing(objects, previous, stored, proofs::verifies, buffer);
+        builder = stored == null
+                ? null
+                : BaseBuilder.writing(objects, previous, stored, proofs::verifies, buffer).sweeping(sweeps);
     }
 
     private void fill(Volume filling) {

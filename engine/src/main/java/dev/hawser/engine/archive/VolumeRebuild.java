@@ -2,6 +2,7 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.LogOrderReader;
 import dev.hawser.archive.shard.LogOrderReader.Piece;
@@ -19,6 +20,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.StoredBase;
@@ -51,8 +53,12 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     /** The last that was written, so that a loss which it does not mend ends the job. */
     private Hash written = Hash.ZERO;
     private @Nullable Making making;
-    /** Whether the present volume, whose base is lost, has proved not to be in log order. */
-    private boolean triedLogOrder;
+    /** Of the present volume, if its base is lost. */
+    private Guess guess = Guess.LOG_ORDER;
+
+    private enum Guess {
+        LOG_ORDER, BY_TENANT, SWEPT
+    }
 
     /** @param certified null if this log no longer has its certificate */
     private record Target(Hash base, Hash previous, long end, @Nullable Certified certified) {
@@ -110,7 +116,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             Certified before = target.certified == null ? null : target.certified.before(loop.store);
             todo.push(before == null ? Target.of(objects.base(target.previous)) : Target.of(before));
             making = null;
-            triedLogOrder = false;
+            guess = Guess.LOG_ORDER;
             return null;
         }
     }
@@ -138,8 +144,11 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         return Target.of(base);
     }
 
-    /** Returns false if this log does not give the volume. Another member's may. */
+    /** Returns false if this log does not give the volume, which another member's may, or if that could undo a purge. */
     private boolean begin(Target target) {
+        if (PurgeMarks.begunThrough(objects) >= target.end) {
+            return false;
+        }
         Base previous = target.previous.equals(Hash.ZERO) ? null : objects.base(target.previous);
         Base base = unlessLost(() -> objects.base(target.base));
         long first = previous == null ? 1 : previous.end().index() + 1;
@@ -147,7 +156,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
                 base == null ? null : base.tip().seal());
         boolean byTenant = base != null
                 ? base.isByTenant()
-                : triedLogOrder || (previous != null && previous.isByTenant());
+                : guess != Guess.LOG_ORDER || (previous != null && previous.isByTenant());
         Draft draft = new Draft(objects.store());
         StoredVolume stored = byTenant
                 ? draftByTenant(target, base, log, first, draft)
@@ -155,7 +164,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         if (stored != null && draft.isApproved()) {
             finish();
         } else if (stored != null) {
-            making = new Making(previous, stored, draft, base == null && !byTenant);
+            making = new Making(previous, stored, draft, base == null ? guess == Guess.SWEPT : base.isSwept(),
+                    base != null || guess == Guess.SWEPT ? null : byTenant ? Guess.SWEPT : Guess.BY_TENANT);
         }
         return stored != null;
     }
@@ -174,7 +184,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         if (!cut(log, first, volume)) {
             return null;
         } else if (certified == null) {
-            return volume.upload(keptIn(draft), volume.usualAttempt(target.previous));
+            return volume.upload(keptIn(draft), volume.usualAttempt(target.previous, guess == Guess.SWEPT));
         } else if (!volume.upload(keptIn(draft), certified.attempt()).objects().containsAll(missing)) {
             return null;
         }
@@ -217,7 +227,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
 
     private List<Piece> piecesOf(Base base, long first) {
         PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
-        return new LogOrderReader(objects.cluster(), base, pages, pages).restOfVolume(first);
+        return new LogOrderReader(objects.cluster(), base, pages, pages, Coverage.NONE).restOfVolume(first);
     }
 
     /** Returns whether this log gives the very bytes that an index describes. */
@@ -254,22 +264,22 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             publisher.publish(done.certified.certificate());
         }
         written = done.base;
-        triedLogOrder = false;
+        guess = Guess.LOG_ORDER;
         making = null;
     }
 
     /** Makes the base twice: first as a draft, to see its digest, and then in the store. */
     private final class Making {
         private final Draft draft;
-        private final boolean mayBeByTenant;
+        private final @Nullable Guess nextGuess;
         private final Supplier<BaseBuilder> builders;
         private BaseBuilder builder;
 
-        Making(@Nullable Base previous, StoredVolume volume, Draft draft, boolean mayBeByTenant) {
+        Making(@Nullable Base previous, StoredVolume volume, Draft draft, boolean sweeps, @Nullable Guess nextGuess) {
             this.draft = draft;
-            this.mayBeByTenant = mayBeByTenant;
+            this.nextGuess = nextGuess;
             builders = () -> BaseBuilder.writing(new ShardObjects(draft, objects.cluster(), objects.shard()), previous,
-                    volume, proofs::verifies, buffer);
+                    volume, proofs::verifies, buffer).sweeping(sweeps);
             builder = builders.get();
         }
 
@@ -280,8 +290,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
                 return true;
             } else if (!made.digest().equals(todo.element().base)) {
                 making = null;
-                triedLogOrder = true;
-                return mayBeByTenant;
+                guess = Objects.requireNonNullElse(nextGuess, guess);
+                return nextGuess != null;
             } else if (draft.isApproved()) {
                 finish();
             } else {

@@ -9,12 +9,14 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,6 +90,10 @@ public final class Histories {
         try {
             return read.apply(objects(shard));
         } catch (StoreException failure) {
+            ObjectId missed = failure.missingName() == null ? null : objects(shard).parse(failure.missingName());
+            if (missed != null && !objects(shard).editions(missed).isEmpty()) {
+                throw failure;
+            }
             ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? loop.platform.formerArchive() : null;
             if (former == null || loop.platform.nanos() - formerRestsUntil < 0) {
                 throw told(shard, failure);
@@ -102,6 +108,15 @@ public final class Histories {
                 throw told(shard, failure);
             }
         }
+    }
+
+    /** For a reader that has missed the original. */
+    List<ObjectId> editions(int shard, ObjectId original) {
+        List<ObjectId> listed = objects(shard).editions(original);
+        ObjectStore former = loop.platform.formerArchive();
+        return !listed.isEmpty() || former == null || loop.platform.nanos() - formerRestsUntil < 0
+                ? listed
+                : new ShardObjects(former, loop.cluster(), shard).editions(original);
     }
 
     /** The listener gets the name of each object that a reader finds nowhere, and its shard, on that reader's thread. */

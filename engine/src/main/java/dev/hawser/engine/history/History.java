@@ -10,10 +10,12 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Rulings;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
@@ -330,12 +332,19 @@ public final class History implements StoreReads {
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
                     new PageReader(shard, source, shared.indexPages, readsDisk ? shared.filters : OUT_OF_REACH),
-                    new PageReader(shard, source, shared.volumePages));
+                    new PageReader(shard, source, shared.volumePages), removals(shard));
             if (wait != null) {
                 lastRead = log;
             }
         }
         return log;
+    }
+
+    /** Those that this replica has committed, whenever it is asked. */
+    public Coverage removals(int shard) {
+        return (tenantId, stream, index) -> Coverage
+                .of(store.rulings(shard), key -> head(shard, key).version() == Removal.ERASED_VERSION)
+                .leaves(tenantId, stream, index);
     }
 
     Source source(int shard) {
@@ -349,6 +358,11 @@ public final class History implements StoreReads {
             @Override
             public List<byte[]> readAll(List<Extent> extents) {
                 return own.call(() -> shared.readFromEither(shard, objects -> objects.readAll(extents)));
+            }
+
+            @Override
+            public List<ObjectId> editions(ObjectId original) {
+                return own.call(() -> shared.editions(shard, original));
             }
         };
     }

@@ -3,6 +3,7 @@ package dev.hawser.node.archive;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.ArchiveReport;
+import dev.hawser.engine.archive.Archiver;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.restore.EraChoice;
@@ -19,14 +20,13 @@ public final class ArchiveWatch {
     private final Path data;
     private final Consumer<String> log;
     private final DiskForecast forecast = new DiskForecast();
-    private final Flushes flushes;
+    private final Flushes flushes = new Flushes();
     private volatile boolean logged;
 
     public ArchiveWatch(Engine engine, Path data, Consumer<String> log) {
         this.engine = engine;
         this.data = data;
         this.log = log;
-        flushes = new Flushes(engine::archiveFlush);
         bytesPerDay();
     }
 
@@ -47,8 +47,9 @@ public final class ArchiveWatch {
     }
 
     /** Waits a little, and returns those of the shards that are archived as far as the command needs. */
-    public List<Integer> flush(Id128 command, List<Integer> shards) {
-        return flushes.await(command, shards.stream().filter(engine.directory().topology()::hasShard).toList());
+    public List<Integer> flush(Id128 command, Archiver.Depth depth, List<Integer> shards) {
+        return flushes.await(command, shards.stream().filter(engine.directory().topology()::hasShard).toList(),
+                shard -> engine.archiveFlush(shard, depth));
     }
 
     public void tick() {

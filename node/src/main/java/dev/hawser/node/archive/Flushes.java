@@ -18,23 +18,19 @@ final class Flushes {
     private static final int MOST_COMMANDS = 16;
     private static final long WAIT_MILLIS = 1000;
 
-    private final IntFunction<CompletableFuture<?>> flush;
     private final LinkedHashMap<Id128, Map<Integer, CompletableFuture<?>>> byCommand = new LinkedHashMap<>();
 
-    Flushes(IntFunction<CompletableFuture<?>> flush) {
-        this.flush = flush;
-    }
-
     /** Waits a little, and returns the shards that are done. */
-    List<Integer> await(Id128 command, List<Integer> shards) {
-        Map<Integer, CompletableFuture<?>> begun = begin(command, shards);
+    List<Integer> await(Id128 command, List<Integer> shards, IntFunction<CompletableFuture<?>> flush) {
+        Map<Integer, CompletableFuture<?>> begun = begin(command, shards, flush);
         CompletableFuture.allOf(begun.values().toArray(CompletableFuture<?>[]::new)).handle((_, _) -> true)
                 .completeOnTimeout(true, WAIT_MILLIS, TimeUnit.MILLISECONDS).join();
         return begun.entrySet().stream().filter(each -> each.getValue().state() == Future.State.SUCCESS)
                 .map(Map.Entry::getKey).toList();
     }
 
-    private synchronized Map<Integer, CompletableFuture<?>> begin(Id128 command, List<Integer> shards) {
+    private synchronized Map<Integer, CompletableFuture<?>> begin(Id128 command, List<Integer> shards,
+            IntFunction<CompletableFuture<?>> flush) {
         Map<Integer, CompletableFuture<?>> before = byCommand.getOrDefault(command, Map.of());
         Map<Integer, CompletableFuture<?>> begun = new HashMap<>();
         for (int shard : shards) {

@@ -34,6 +34,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.engine.archive.ArchiveReport;
+import dev.hawser.engine.archive.Archiver;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
@@ -117,7 +118,12 @@ public final class AdminOperations {
         operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
         operations.registerForAdmins(AdminClient.CONSENT,
                 (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
-        operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH, (_, call) -> admin.flushArchive(call.body()));
+        operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH,
+                (_, call) -> admin.flushArchive(Archiver.Depth.EVENTS, call.body()));
+        operations.registerForAdmins(AdminClient.ARCHIVE_CUT,
+                (_, call) -> admin.flushArchive(Archiver.Depth.VOLUME, call.body()));
+        operations.registerForAdmins(AdminClient.ARCHIVE_SWEEP,
+                (_, call) -> admin.flushArchive(Archiver.Depth.SWEEP, call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAuthority(AdminClient.LOST_DISKS, (_, call) -> admin.declareLost(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
@@ -338,9 +344,9 @@ public final class AdminOperations {
                 : result(outcome::write);
     }
 
-    private Reply flushArchive(byte[] body) {
+    private Reply flushArchive(Archiver.Depth depth, byte[] body) {
         List<Integer> done = WireReader.whole(body,
-                in -> node.archive().flush(Id128.read(in), in.list(directory.shardCount() + 1, Shards::read)));
+                in -> node.archive().flush(Id128.read(in), depth, in.list(directory.shardCount() + 1, Shards::read)));
         return result(out -> out.list(done, Shards::write));
     }
 

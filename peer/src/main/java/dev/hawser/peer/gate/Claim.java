@@ -16,7 +16,7 @@ final class Claim {
     /** Only an entry of {@code ledTerm} has its tenant checked. That is the term which the sender claims to lead, or 0. */
     static @Nullable Rejection check(Block block, int entry, Membership membership, long ledTerm) {
         int shard = block.shard(entry);
-        Rejection rejection = block.hasStubs() ? Rejection.MALFORMED : null;
+        Rejection rejection = null;
         for (int section = 0; section < block.sections(entry) && rejection == null; section++) {
             rejection = checkNumbers(shard, block.index(entry), section,
                     block.firstVersion(entry, section) + block.events(entry, section) - 1);

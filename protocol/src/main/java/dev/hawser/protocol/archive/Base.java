@@ -68,6 +68,15 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         return layout == null ? end.index() : layout.after();
     }
 
+    /** The end of the newest base for which all heads were written anew, or 0. They hold no id that a removal through there covers. */
+    public long sweptThrough() {
+        return layout == null ? 0 : layout.sweptThrough();
+    }
+
+    public boolean isSwept() {
+        return sweptThrough() == end.index();
+    }
+
     /** The history that its last entry was made in. */
     public RecoveryRecord history() {
         return ((ControlEntry) control.body()).history();

@@ -13,16 +13,18 @@ import java.util.List;
  *     an object of bodies is that of the list of its pages.
  * @param owners for each object of bodies its tenant, or zero if several share it
  * @param merges those that are under way, the oldest first
+ * @param sweptThrough as {@link Base#sweptThrough()}
  */
-public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges) {
+public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges,
+        long sweptThrough) {
     WireWriter write(WireWriter out) {
         return out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
-                LongMerge::write);
+                LongMerge::write).number(sweptThrough);
     }
 
     static TenantLayout read(WireReader in) {
         TenantLayout layout = new TenantLayout(in.number(), in.list(Integer.MAX_VALUE, PageRef::read),
-                in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read));
+                in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read), in.number());
         WireReader.require(layout.objects.size() > layout.owners.size(), "a base lists too few objects");
         return layout;
     }

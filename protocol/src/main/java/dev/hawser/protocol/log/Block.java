@@ -46,19 +46,16 @@ public final class Block {
     private final long[] hashes;
     private final SectionRows sections;
     private final boolean format4;
-    private final boolean stubs;
     /** Made when first asked for, which for a {@link Run} is never. */
     private @Nullable Hash root;
 
-    Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, SectionRows sections, boolean format4,
-            boolean stubs) {
+    Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, SectionRows sections, boolean format4) {
         this.cluster = cluster;
         this.bytes = bytes;
         this.rows = rows;
         this.hashes = hashes;
         this.sections = sections;
         this.format4 = format4;
-        this.stubs = stubs;
     }
 
     /** Of batches that this node has made, and so hashed already. Others read it only if none is of format 1. */
@@ -92,9 +89,7 @@ public final class Block {
         int length = in.skipBytes();
         byte[] bytes = arrays.apply(length);
         in.copy(in.position() - length, bytes, 0, length);
-        Block block = BlockRows.scan(cluster, bytes, length, count);
-        WireReader.require(!block.stubs, "a stub is never proposed");
-        return block;
+        return BlockRows.scan(cluster, bytes, length, count);
     }
 
     /** Gives up its array for another use. Its numbers and hashes stay, and whatever needs its bytes throws. */
@@ -196,12 +191,7 @@ public final class Block {
         return format4;
     }
 
-    /** As {@link Body#hasStubs()}, of any of its entries. Only those of a {@link Run} may. */
-    public boolean hasStubs() {
-        return stubs;
-    }
-
-    /** 1 for a plain append, and 0 for a {@link TenantStub}, which has no tenant's name either. */
+    /** 1 for a plain append. */
     public int sections(int entry) {
         return firstSection(entry + 1) - firstSection(entry);
     }

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Fills a {@link Block}'s arrays from its entries' bytes, where they lie, and makes no object for a whole entry. Of a peer's bytes
+ * Fills a {@link Block}'s arrays from its entries' bytes, where they lie, and makes no object for an entry. Of a peer's bytes
  * it takes exactly the encodings of events, from format 2 on, that {@link Entry#read} takes, and gives the same hashes.
  */
 final class BlockRows {
@@ -22,7 +22,6 @@ final class BlockRows {
     private long[] hashes;
     private int size;
     private boolean format4;
-    private boolean stubs;
     /** Where the last entry begins, and its body. What lies between is hashed as it stands. */
     private int linkAt;
     private int bodyAt;
@@ -49,10 +48,6 @@ final class BlockRows {
 
     private void scanEntry(Sha256 sha, byte[] bytes, WireReader in) {
         int row = readRow(bytes, in, false);
-        if (layout.hasStubs()) {
-            scanStubs(sha, bytes, row);
-            return;
-        }
         for (int section = 0; section < layout.sections(); section++) {
             long high = layout.streamKey(sha, bytes, section).word(0);
             long low = sha.word(1);
@@ -63,20 +58,6 @@ final class BlockRows {
             }
         }
         layout.digest(sha, bytes).copyTo(rows, row + Block.BODY_DIGEST);
-        hashLast(sha, bytes, row);
-    }
-
-    private void scanStubs(Sha256 sha, byte[] bytes, int row) {
-        stubs = true;
-        for (int section = 0; section < layout.sections(); section++) {
-            Id128 stream = layout.streamKey(bytes, section);
-            sections.add(layout, section, stream.high(), stream.low());
-            for (int event = layout.firstEvent(section); event < layout.endEvent(section); event++) {
-                Id128 key = layout.eventKey(bytes, stream, event);
-                sections.addEvent(key.high(), key.low());
-            }
-        }
-        layout.digest(bytes).copyTo(rows, row + Block.BODY_DIGEST);
         hashLast(sha, bytes, row);
     }
 
@@ -172,6 +153,6 @@ final class BlockRows {
     Block block(byte[] bytes) {
         int words = size * MerkleTree.WORDS;
         return new Block(cluster, bytes, rows, words == hashes.length ? hashes : Arrays.copyOf(hashes, words), sections,
-                format4, stubs);
+                format4);
     }
 }

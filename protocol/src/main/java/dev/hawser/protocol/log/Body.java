@@ -41,7 +41,15 @@ public sealed interface Body permits EventsBody, TenantStub, RulingEntry, Contro
         return false;
     }
 
+    /** Refuses a stub. */
     static Body read(WireReader in) {
+        Body body = readWithStubs(in);
+        BodyLayout.requireWhole(body.hasStubs());
+        return body;
+    }
+
+    /** The caller must find a committed removal for each stub. */
+    static Body readWithStubs(WireReader in) {
         int kind = in.u8();
         if (ControlEntry.isKind(kind)) {
             return ControlEntry.read(kind, in);
@@ -49,7 +57,7 @@ public sealed interface Body permits EventsBody, TenantStub, RulingEntry, Contro
             return RulingEntry.read(kind, in);
         }
         BodyLayout layout = new BodyLayout();
-        layout.read(kind, in);
+        layout.readWithStubs(kind, in);
         return layout.body(in);
     }
 }

@@ -59,18 +59,31 @@ public final class BodyLayout {
     /** The digests of the events, and then those of the sections. */
     private final WireWriter digests = new WireWriter(Hash.BYTES);
 
-    /** Whether runs hold entries of this kind. Blocks do too, but for stubs. */
+    /** Whether blocks and runs hold entries of this kind. */
     public static boolean isBulk(int kind) {
-        return kind == BatchFormat.V2.kind || kind == Sections.KIND || kind == TenantStub.KIND;
+        return kind == BatchFormat.V2.kind || kind == Sections.KIND;
     }
 
-    /** Passes over a body that came from elsewhere, from just after its kind. */
+    /** Passes over a body that came from elsewhere, from just after its kind. It refuses a stub, which no hash would give away. */
     public void read(int kind, WireReader in) {
         read(kind, in, false);
     }
 
+    static void requireWhole(boolean hasStubs) {
+        WireReader.require(!hasStubs, "it withholds an entry's events");
+    }
+
+    void readWithStubs(int kind, WireReader in) {
+        readAny(kind, in, false);
+    }
+
     /** A body that this process has encoded is {@code own}. Its counts and versions are left for its receivers to judge. */
     void read(int kind, WireReader in, boolean own) {
+        readAny(kind, in, own);
+        requireWhole(stubs);
+    }
+
+    private void readAny(int kind, WireReader in, boolean own) {
         if (kind == TenantStub.KIND) {
             readTenantStub(in);
             return;

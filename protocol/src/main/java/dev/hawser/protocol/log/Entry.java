@@ -91,8 +91,17 @@ public final class Entry {
         return in;
     }
 
+    /** Refuses a stub, as a replica's log and its peers must. */
     public static Entry read(Hash cluster, WireReader in) {
-        Entry entry = new Entry(cluster, Shards.read(in), in.number(), in.number(), Hash.read(in), Body.read(in));
+        Entry entry = readWithStubs(cluster, in);
+        BodyLayout.requireWhole(entry.body.hasStubs());
+        return entry;
+    }
+
+    /** For the archive and for exports. The caller must find a committed removal for each stub. */
+    public static Entry readWithStubs(Hash cluster, WireReader in) {
+        Entry entry = new Entry(cluster, Shards.read(in), in.number(), in.number(), Hash.read(in),
+                Body.readWithStubs(in));
         WireReader.require(entry.term() >= 1 && entry.index() >= 1, "an entry's term and index count from 1");
         return entry;
     }

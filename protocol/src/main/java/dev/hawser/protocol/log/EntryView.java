@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded entry, hashed where it lies, for a reader who wants only its events. It has the position that
- * {@link Entry#read} would give. An event is copied out when it is asked for, so the bytes must not change until then.
+ * {@link Entry#readWithStubs} would give. An event is copied out when it is asked for, so the bytes must not change until then.
  */
 public final class EntryView {
     private final byte[] bytes;
@@ -39,7 +39,7 @@ public final class EntryView {
             digest = ControlEntry.read(kind, in).digest();
             tenant = "";
         } else {
-            layout.read(kind, in);
+            layout.readWithStubs(kind, in);
             digest = layout.digest(bytes);
             tenant = layout.tenant(bytes);
         }

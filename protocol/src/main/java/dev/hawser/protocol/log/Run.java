@@ -204,11 +204,7 @@ public final class Run implements Stretch {
     @Override
     public long timeMillis() {
         WireReader in = BodyLayout.readerAt(bytes, bounds[bounds.length - 2]);
-        int kind = in.u8();
-        if (kind == TenantStub.KIND) {
-            return 0;
-        }
-        if (kind != Sections.KIND) {
+        if (in.u8() != Sections.KIND) {
             in.number(); // the first version
         }
         return in.number();

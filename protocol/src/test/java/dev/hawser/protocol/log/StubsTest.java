@@ -53,7 +53,7 @@ class StubsTest {
         for (Entry whole : ENTRIES) {
             for (Remains left : CUTS) {
                 byte[] stored = bytes(Stubs.strip(whole, leaving(left)));
-                Entry read = Entry.read(CLUSTER, new WireReader(stored));
+                Entry read = Entry.readWithStubs(CLUSTER, new WireReader(stored));
                 assertEquals(whole.position(), read.position());
                 assertEquals(whole.position(), new EntryView(CLUSTER, stored, stored.length).position());
                 assertFalse(new String(stored, StandardCharsets.ISO_8859_1).contains("gone-secret"));
@@ -76,14 +76,13 @@ class StubsTest {
     }
 
     @Test
-    void aRunsScanHashesStubsAndABlockRefusesThem() {
+    void noReaderOfALogOrOfAPeerTakesAStub() {
         for (Entry whole : ENTRIES.subList(1, ENTRIES.size())) {
             for (Remains left : CUTS) {
                 byte[] stored = bytes(Stubs.strip(whole, leaving(left)));
-                assertEquals(whole.hash(), BlockRows.scan(CLUSTER, stored, stored.length, 1).hash(0));
+                assertThrows(MalformedException.class, () -> Entry.read(CLUSTER, new WireReader(stored)));
                 WireReader block = new WireReader(new WireWriter().number(1).bytes(stored).toBytes());
-                assertEquals("a stub is never proposed",
-                        assertThrows(MalformedException.class, () -> Block.read(CLUSTER, block)).getMessage());
+                assertThrows(MalformedException.class, () -> Block.read(CLUSTER, block));
             }
         }
     }

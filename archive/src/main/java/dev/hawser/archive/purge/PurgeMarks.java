@@ -1,0 +1,66 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.wire.WireReader;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** How far purges say that they have come in a shard. It is only the store's word, so it may spare work or refuse it, and never lets anything go. */
+public final class PurgeMarks {
+    private static final String BEGUN = "begun/";
+    private static final String DONE = "done/";
+    private static final Pattern NAME = Pattern.compile(".*/([0-3][0-9a-f]{15})-[0-9a-f]{64}");
+
+    private PurgeMarks() {}
+
+    /** Objects of the volumes through this entry may have been deleted on purpose. */
+    public static long begunThrough(ShardObjects objects) {
+        return greatest(objects, BEGUN);
+    }
+
+    /** What the removals through this entry cover has left the store. */
+    public static long doneThrough(ShardObjects objects) {
+        return greatest(objects, DONE);
+    }
+
+    private static long greatest(ShardObjects objects, String kind) {
+        return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + kind, "")
+                .map(item -> NAME.matcher(item.name()))
+                .filter(Matcher::matches)
+                .map(name -> WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1))).findFirst()
+                .orElse(0L);
+    }
+
+    static void begin(ShardObjects objects, Base swept) {
+        put(objects, name(BEGUN, swept));
+    }
+
+    static void finish(ShardObjects objects, Base swept) {
+        put(objects, name(DONE, swept));
+    }
+
+    /** Whether a purge ended under that very base, and not under one of a history that has been given up. */
+    static Predicate<Base> finished(ShardObjects objects) {
+        Set<String> names = objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + DONE, "")
+                .map(ObjectStore.Item::name).collect(Collectors.toSet());
+        return base -> base.isSwept() && names.contains(name(DONE, base));
+    }
+
+    private static void put(ShardObjects objects, String name) {
+        byte[] bytes = name.getBytes(StandardCharsets.US_ASCII);
+        objects.put(name, bytes, bytes.length);
+    }
+
+    /** The newest is listed first. */
+    private static String name(String kind, Base swept) {
+        return ShardObjects.purgedFolder(swept.shard()) + kind
+                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - swept.end().index()) + "-" + swept.digest();
+    }
+}

@@ -1,0 +1,127 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchiveAudit;
+import dev.hawser.archive.shard.StreamHead;
+import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.TenantLayout;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What a purge has to do in one shard, as it follows from the chain of bases under a certified one. */
+final class PurgePlan {
+    /** A volume, and those of its objects that may hold removed events. */
+    record Target(Hash base, long first, List<ObjectId> originals) {}
+
+    /** The entries from one index through another. */
+    private record Reach(long first, long last) {
+        Reach with(Reach other) {
+            return new Reach(Math.min(first, other.first), Math.max(last, other.last));
+        }
+    }
+
+    final List<Target> targets = new ArrayList<>();
+    /** The names of the objects with the heads from before the sweep. */
+    final Set<String> oldHeads = new HashSet<>();
+    private final Set<String> bases = new HashSet<>();
+    /** Each attempt that was certified, and the number of its objects. */
+    private final Map<Long, Integer> attempts = new HashMap<>();
+    private final ShardObjects objects;
+    private final PageReader heads;
+    private final Predicate<ObjectId> isUnsettled;
+    /** By tenant, what the removals since the last finished purge may cover. */
+    private final Map<Id128, Reach> reaches = new HashMap<>();
+    private @Nullable Base swept;
+
+    /** @param isUnsettled whether the store has an original beside an edition of it */
+    PurgePlan(ShardObjects objects, PageReader heads, Base newest, Predicate<ObjectId> isUnsettled) {
+        this.objects = objects;
+        this.heads = heads;
+        this.isUnsettled = isUnsettled;
+        Predicate<Base> finished = PurgeMarks.finished(objects);
+        long done = 0;
+        for (Base base = newest; base != null;) {
+            Base before = ArchiveAudit.before(objects, base);
+            long first = ArchiveAudit.firstAfter(before);
+            TenantLayout layout = base.layout();
+            bases.add(objects.baseName(base.digest()));
+            attempts.merge(base.attempt(), layout == null ? Integer.MAX_VALUE : layout.objects().size(), Math::max);
+            if (swept != null) {
+                base.kept().forEach(object -> oldHeads.add(objects.name(object.object())));
+            }
+            swept = swept == null && base.isSwept() ? base : swept;
+            done = done == 0 && finished.test(base) ? base.end().index() : done;
+            if (swept != null) {
+                if (done == 0 && base.rulings().lastRemoval() >= first) {
+                    addRemovals(base, swept);
+                }
+                addTarget(base, first);
+            }
+            base = before;
+        }
+    }
+
+    /** The newest base whose heads have no removed id. */
+    Base swept() {
+        return Objects.requireNonNull(swept);
+    }
+
+    /** A removal covers only what is before it, so the volumes are taken from the newest. */
+    private void addRemovals(Base base, Base withHeads) {
+        for (ChainPage.Link link : VolumeContents.links(objects, base)) {
+            if (link.body() instanceof RulingEntry entry && entry.ruling() instanceof Removal removal) {
+                StreamHead head = removal.scope() == Removal.Scope.STREAM
+                        ? StreamHead.find(heads, withHeads,
+                                UnsequencedAppend.streamKey(removal.tenantId(), removal.name()))
+                        : null;
+                reaches.merge(removal.tenantId(), new Reach(head == null ? 1 : head.firstIndex(), removal.through()),
+                        Reach::with);
+            }
+        }
+    }
+
+    private void addTarget(Base base, long first) {
+        StoredVolume volume = StoredVolume.of(base);
+        Set<Id128> tenants = reaches.entrySet().stream()
+                .filter(each -> each.getValue().first <= base.end().index() && each.getValue().last >= first)
+                .map(Map.Entry::getKey).collect(Collectors.toSet());
+        List<Id128> owners = volume.isByTenant() ? volume.owners() : List.of(Id128.ZERO);
+        List<ObjectId> originals = new ArrayList<>();
+        for (int at = 0; at < owners.size(); at++) {
+            ObjectId object = new ObjectId(volume.attempt(), volume.isByTenant() ? at + 1 : 0);
+            if ((owners.get(at).equals(Id128.ZERO) ? !tenants.isEmpty() : tenants.contains(owners.get(at)))
+                    || isUnsettled.test(object)) {
+                originals.add(object);
+            }
+        }
+        if (!originals.isEmpty()) {
+            targets.add(new Target(base.digest(), first, originals));
+        }
+    }
+
+    /** Whether it is an object or a base, and none of this chain's. */
+    boolean isStray(String name) {
+        ObjectId object = objects.parse(name);
+        return object == null
+                ? objects.parseBase(name) != null && !bases.contains(name)
+                : object.number() >= attempts.getOrDefault(object.attempt(), 0);
+    }
+}

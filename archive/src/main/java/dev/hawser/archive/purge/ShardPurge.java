@@ -1,0 +1,150 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.PageCache;
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedRemovals;
+import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.store.Shredder;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Coverage;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Takes out of the store all that one shard's archived removals cover. It can be stopped anywhere, and run again or twice at once. Every call
+ * may throw {@link StoreException}. See {@code journal/purge.md}.
+ */
+public final class ShardPurge {
+    private static final int CACHE_BYTES = 16 << 20;
+
+    /**
+     * What it did.
+     *
+     * @param rewritten the objects that were replaced by editions
+     * @param deleted the other objects that were deleted
+     * @param hasOtherHistory whether volumes remain that were certified in a history which has been given up
+     */
+    public record Outcome(int rewritten, int deleted, boolean hasOtherHistory) {}
+
+    private final ShardObjects objects;
+    private final Shredder shredder;
+    private final Map<String, List<Shredder.Copy>> listed;
+
+    /** Lists the shard's objects. Nothing that a leader uploads later is deleted as abandoned. */
+    public ShardPurge(ShardObjects objects, Shredder shredder) {
+        this.objects = objects;
+        this.shredder = shredder;
+        listed = list();
+    }
+
+    private Map<String, List<Shredder.Copy>> list() {
+        return shredder.copies(objects.folder()).stream().collect(Collectors.groupingBy(Shredder.Copy::name));
+    }
+
+    /**
+     * Returns once the store lists nothing that it has deleted.
+     *
+     * @param newest a certified base that has been swept or follows one, and that was cut after this purge was made. So whatever was
+     *     listed then is either in its chain or can never be.
+     * @param dropsOtherHistories whether to delete volumes that were certified, and that a recovery or a restore has given up
+     */
+    public Outcome run(Base newest, BiPredicate<Seal, Hash> verifies, boolean dropsOtherHistories) {
+        if (listed.containsKey(objects.baseName(newest.digest()))) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "the archive shows no volume from after the purge began");
+        }
+        Map<String, List<Shredder.Copy>> copies = list();
+        Set<String> withEditions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
+                .map(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1)).collect(Collectors.toSet());
+        PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
+        PurgePlan plan = new PurgePlan(objects, heads, newest,
+                object -> copies.containsKey(objects.name(object))
+                        && withEditions.contains(objects.editionsFolder(object)));
+        Base swept = plan.swept();
+        List<String> strays = listed.values().stream().map(List::getFirst)
+                .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy))
+                .map(Shredder.Copy::name).sorted().toList();
+        boolean keepsStrays = !dropsOtherHistories && strays.stream().anyMatch(this::isCertified);
+
+        Stream.concat(swept.kept().stream(), newest.kept().stream()).distinct().forEach(objects::page);
+        PurgeMarks.begin(objects, swept);
+        // First, since no restore can then start from a base that lacks the removals.
+        Set<String> gone = new HashSet<>(delete(plan.oldHeads, copies));
+        gone.addAll(delete(keepsStrays ? List.of() : strays, copies));
+        int deleted = gone.size();
+        Coverage removals = new ArchivedRemovals(swept, heads);
+        for (PurgePlan.Target target : plan.targets) {
+            ObjectPurge purge = new ObjectPurge(objects, shredder,
+                    new VolumeContents(objects, objects.base(target.base()), target.first(), verifies), removals,
+                    swept.end().index());
+            for (ObjectId original : target.originals()) {
+                if (purge.run(original, copies.getOrDefault(objects.name(original), List.of()))) {
+                    gone.add(objects.name(original));
+                }
+            }
+        }
+        requireGone(gone);
+        if (!keepsStrays) {
+            PurgeMarks.finish(objects, swept);
+        }
+        return new Outcome(gone.size() - deleted, deleted, keepsStrays);
+    }
+
+    /** Returns those that were there. */
+    private List<String> delete(Collection<String> names, Map<String, List<Shredder.Copy>> copies) {
+        List<String> present = names.stream().filter(copies::containsKey).toList();
+        present.forEach(name -> Objects.requireNonNull(copies.get(name)).forEach(shredder::delete));
+        return present;
+    }
+
+    private void requireGone(Set<String> names) {
+        list().keySet().stream().filter(names::contains).findFirst().ifPresent(name -> {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "the archive still lists " + name + ", which was deleted");
+        });
+    }
+
+    /** Whether it is a base for which any era has a certificate. */
+    private boolean isCertified(String name) {
+        Hash digest = objects.parseBase(name);
+        if (digest == null) {
+            return false;
+        }
+        long end;
+        try {
+            end = objects.base(digest).end().index();
+        } catch (StoreException failure) {
+            if (!failure.isDamage()) {
+                throw failure;
+            }
+            return false;
+        }
+        return Catalog.all(objects.store()).stream()
+                .anyMatch(era -> era.certificates(objects.shard(), end).takeWhile(item -> Catalog.through(item) == end)
+                        .anyMatch(item -> names(era.read(item), digest)));
+    }
+
+    private static boolean names(byte[] certificate, Hash base) {
+        try {
+            return ArchiveCertificate.read(new WireReader(certificate)).statement().base().equals(base);
+        } catch (MalformedException spoilt) {
+            return false;
+        }
+    }
+}
