@@ -218,12 +218,21 @@ public final class Provisioning {
     /** The credential expires {@code lifetime} from now, by this machine's clock, or never if that is null. */
     public NewCredential createCredential(Access access, List<String> tenants, String label,
             @Nullable Duration lifetime) throws InterruptedException {
+        return createCredential(access, tenants, label, lifetime, false);
+    }
+
+    /** With {@code erases}, it may also erase its tenants' streams. Only the authority grants that. */
+    public NewCredential createCredential(Access access, List<String> tenants, String label,
+            @Nullable Duration lifetime, boolean erases) throws InterruptedException {
         requireSound(label.isEmpty() ? null : Limits.nameProblem("label", label));
         requireSound(lifetime == null ? null : lifetimeProblem(lifetime));
         BearerKey key = new BearerKey(Passes.newKey(RANDOM));
         Credential credential = Credential.of(key.hash(), access, tenants, label);
         if (lifetime != null) {
             credential = credential.expiringAt(Instant.now().plus(lifetime));
+        }
+        if (erases) {
+            credential = credential.erasing();
         }
         return new NewCredential(credential.name(),
                 key.text(carryOut(List.of(new Change.IssueCredential(credential))).index()), credential.expires());

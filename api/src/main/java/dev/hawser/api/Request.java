@@ -337,6 +337,7 @@ public sealed interface Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "key-delimiters",
+                "rules", "rules-of-tenant", "rules-in-force",
                 "removals", "access",
                 "credentials",
                 "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",

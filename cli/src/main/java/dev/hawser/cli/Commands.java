@@ -11,6 +11,7 @@ import dev.hawser.cli.admin.ClusterUpgrade;
 import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
 import dev.hawser.cli.admin.CredentialRevoke;
+import dev.hawser.cli.admin.HoldCommand;
 import dev.hawser.cli.admin.KeysEnrol;
 import dev.hawser.cli.admin.KeysRevoke;
 import dev.hawser.cli.admin.KeysRotate;
@@ -23,10 +24,12 @@ import dev.hawser.cli.admin.NodeRemove;
 import dev.hawser.cli.admin.NodeRestore;
 import dev.hawser.cli.admin.NodeSafeToStop;
 import dev.hawser.cli.admin.NodeVouch;
+import dev.hawser.cli.admin.RetentionCommand;
 import dev.hawser.cli.admin.ShardsMove;
 import dev.hawser.cli.admin.ShardsRebalance;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.admin.TenantCreate;
+import dev.hawser.cli.admin.TenantDelete;
 import dev.hawser.cli.admin.TenantFreeze;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
@@ -69,18 +72,20 @@ public final class Commands {
         void addTo(List<Route> routes);
     }
 
-    static final Map<String, String> NOUNS = Map.of(
-            "cluster",
-            "Run a cluster on this machine, prepare one for real machines, place its leaders, restore it, or finish an upgrade.",
-            "node", "Run a node, or change the cluster's membership.",
-            "stream", "Look at a tenant's streams.",
-            "position", "List, reset or delete a tenant's named positions and groups.",
-            "tenant", "Manage tenants.",
-            "credential", "Manage credentials.",
-            "keys", "Rotate or revoke keys, or recover from their theft.",
-            "trust", "Hand out what services, HTTPS callers and auditors need to trust the cluster.",
-            "archive", "Set, watch and check the archive, which holds old events and is the backup.",
-            "shards", "Change where shards live.");
+    static final Map<String, String> NOUNS = Map.ofEntries(
+            Map.entry("cluster",
+                    "Run a cluster on this machine, prepare one for real machines, place its leaders, restore it, or finish an upgrade."),
+            Map.entry("node", "Run a node, or change the cluster's membership."),
+            Map.entry("stream", "Look at a tenant's streams."),
+            Map.entry("position", "List, reset or delete a tenant's named positions and groups."),
+            Map.entry("tenant", "Manage tenants."),
+            Map.entry("retention", "Have a tenant's old events expire."),
+            Map.entry("hold", "Stop every removal of a tenant's events."),
+            Map.entry("credential", "Manage credentials."),
+            Map.entry("keys", "Rotate or revoke keys, or recover from their theft."),
+            Map.entry("trust", "Hand out what services, HTTPS callers and auditors need to trust the cluster."),
+            Map.entry("archive", "Set, watch and check the archive, which holds old events and is the backup."),
+            Map.entry("shards", "Change where shards live."));
 
     private Commands() {}
 
@@ -118,6 +123,13 @@ public final class Commands {
         routes.add(new Route("tenant quota", TenantQuota.class));
         routes.add(new Route("tenant freeze", TenantFreeze.class));
         routes.add(new Route("tenant unfreeze", TenantFreeze.Undo.class));
+        routes.add(new Route("tenant delete", TenantDelete.class));
+        routes.add(new Route("retention set", RetentionCommand.Setting.class));
+        routes.add(new Route("retention list", RetentionCommand.Listing.class));
+        routes.add(new Route("retention clear", RetentionCommand.Clear.class));
+        routes.add(new Route("hold add", HoldCommand.Add.class));
+        routes.add(new Route("hold release", HoldCommand.Release.class));
+        routes.add(new Route("hold list", HoldCommand.Listing.class));
         routes.add(new Route("credential create", CredentialCreate.class));
         routes.add(new Route("credential revoke", CredentialRevoke.class));
         routes.add(new Route("credential list", CredentialList.class));

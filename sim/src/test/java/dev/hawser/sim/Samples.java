@@ -4,13 +4,17 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.api.EraseOrder;
 import dev.hawser.api.Event;
+import dev.hawser.api.Key;
+import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.api.StreamHead;
+import dev.hawser.client.Passes;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -25,7 +29,9 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Ballot;
@@ -91,6 +97,10 @@ public final class Samples {
                                 new Message.TrialEcho(7),
                                 new Message.RollCall(new Id128(1, 2), new byte[]{3}),
                                 new Message.RollAnswer(new Id128(1, 2), new byte[]{4}),
+                                new Message.ApprovalRequest(0, 1, 2,
+                                        Removal.ofPrefix(new Id128(1, 2), "t", "s", 9, "by"),
+                                        new EraseOrder(new byte[Key.NAME_BYTES], 3, new byte[Pass.SIGNATURE_BYTES])),
+                                new Message.Approval(0, 1, 2, new TimeMark(3, 4), batch.seal()),
                                 new Message.CommitRequest(5), new Message.CommitAnswer(5, 6),
                                 new Message.StandAside(batch.shard(), 2,
                                         boot.engine().replica(batch.shard()).incarnation()))));
@@ -178,6 +188,11 @@ public final class Samples {
                 new Reply.Located(new ShardRange(1, 2, 3, "/")),
                 new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3, "/"),
                 new Request.Usage(key, "tenant-1", 1), new Reply.Usage(4, 3, 2, 1),
+                Passes.sign(new Request.Erase(key, "tenant-1", "s"), "cluster", 1),
+                new Reply.Erased("token", true, false),
+                new Change.DeleteTenant("tenant"), new Change.SetRetention("tenant", "p", 1),
+                new Change.ClearRetention("tenant", "p"),
+                new Change.PlaceHold("tenant", new Id128(1, 2), "p"), new Change.ReleaseHold("tenant", new Id128(1, 2)),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),

@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Create a key for one tenant, for several, for a service that acts for all, or for a role. It is shown only once.")
 public final class CredentialCreate extends AdminCommand {
     record Created(String id, String key, String access, List<String> tenants,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean erase) {}
 
     @Parameters(paramLabel = "TENANT", description = "The tenants that it reaches.")
     private List<String> named = new ArrayList<>();
@@ -43,6 +44,9 @@ public final class CredentialCreate extends AdminCommand {
 
     @Option(names = "--consume", description = "Allow reading, and saving positions and groups, but no appending.")
     private boolean consume;
+
+    @Option(names = "--erase", description = "Also allow erasing streams, for good.")
+    private boolean erase;
 
     @Option(names = "--expires", paramLabel = "TIME", description = "End by itself after this long, such as 12h or 30d.")
     private @Nullable String expires;
@@ -90,7 +94,7 @@ public final class CredentialCreate extends AdminCommand {
                 Stream.of(!tenants().isEmpty(), all || operator, provisioner, monitor).filter(given -> given)
                         .count() == 1,
                 "either name tenants, or give --all-tenants or --admin, or --provisioner, or --monitor");
-        requireUsage(!(provisioner || monitor) || !(read || write || consume),
+        requireUsage(!(provisioner || monitor) || !(read || write || consume || erase),
                 "a provisioner or monitor neither reads nor writes events");
         requireUsage(!operator || read == write, "an --admin credential both reads and writes");
         requireUsage(!consume || !(write || operator),
@@ -115,12 +119,12 @@ public final class CredentialCreate extends AdminCommand {
         Access access = access();
         Profile current = ProfileFile.current(admin, admin.directory());
         Provisioning.NewCredential created = admin.provisioning().createCredential(access, tenants(), label,
-                lifetime());
+                lifetime(), erase);
         if (out != null) {
             current.withKey(created.key()).save(out);
         }
         String end = Objects.toString(created.expires(), null);
-        printRow(new Created(created.id(), created.key(), CredentialList.name(access), tenants(), end),
+        printRow(new Created(created.id(), created.key(), CredentialList.name(access), tenants(), end, erase),
                 "Created credential " + created.id() + (end == null ? "" : " (expires " + end + ")")
                         + (out == null ? ". Its key: " + created.key() : " in " + out));
     }

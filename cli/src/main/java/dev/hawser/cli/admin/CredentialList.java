@@ -16,9 +16,11 @@ import picocli.CommandLine.Parameters;
 public final class CredentialList extends AdminCommand {
     record Listed(String id, String access, boolean allTenants, List<String> tenants, String label,
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean erase) {
         String line() {
-            return "%s  %-11s  %s%s%s".formatted(id, access, allTenants ? "(all tenants)" : String.join(", ", tenants),
+            return "%s  %-11s  %s%s%s".formatted(id, access + (erase ? "+erase" : ""),
+                    allTenants ? "(all tenants)" : String.join(", ", tenants),
                     expiresAt == null ? "" : (expired ? "  expired " : "  expires ") + expiresAt,
                     label.isEmpty() ? "" : "  # " + label);
         }
@@ -44,6 +46,6 @@ public final class CredentialList extends AdminCommand {
     static Listed listed(Credential each) {
         return new Listed(each.name(), name(each.access()), each.tenants().isEmpty() && !each.access().isRole(),
                 each.tenants().stream().sorted().toList(), each.label(), Objects.toString(each.expires(), null),
-                each.hasExpired(System.currentTimeMillis()));
+                each.hasExpired(System.currentTimeMillis()), each.erases());
     }
 }

@@ -26,6 +26,11 @@ public final class RuleBook {
 
     private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
 
+    /** Why a tenant cannot be deleted. */
+    public static String held(String tenant) {
+        return "tenant " + tenant + " is held; see `hawser hold list`";
+    }
+
     public TenantRules of(String tenant) {
         TenantRules rules = byTenant.get(tenant);
         return rules == null ? TenantRules.keepingAll(tenant) : rules;
@@ -73,7 +78,7 @@ public final class RuleBook {
             Set<Id128> released = new LinkedHashSet<>(old.released());
             switch (change) {
                 case Change.DeleteTenant _ -> {
-                    require(holds.isEmpty(), () -> "tenant " + tenant + " is held; see `hawser hold list`");
+                    require(holds.isEmpty(), () -> held(tenant));
                     require(hasArchive, () -> NEEDS_ARCHIVE);
                     deletedBy = actor;
                     maxAges.clear();
@@ -88,8 +93,9 @@ public final class RuleBook {
                         () -> "tenant " + tenant + " has no retention for that prefix; see `hawser retention list`");
                 case Change.PlaceHold c -> {
                     requirePrefix(c.prefix());
+                    holds.removeIf(hold -> hold.id().equals(c.id()) && hold.prefix().equals(c.prefix()));
                     require(!released.contains(c.id()) && holds.stream().noneMatch(hold -> hold.id().equals(c.id())),
-                            () -> "the hold's id has been used before");
+                            () -> "that hold has just been released; run the command again");
                     holds.add(new TenantRules.Held(c.id(), c.prefix(), actor));
                 }
                 case Change.ReleaseHold c -> {

@@ -239,8 +239,8 @@ public sealed interface Change {
             case SetRetention c ->
                 "keep " + c.tenant() + "'s streams " + c.prefix() + "* for " + c.maxAgeSeconds() + " s";
             case ClearRetention c -> "clear the retention of " + c.tenant() + "'s streams " + c.prefix() + "*";
-            case PlaceHold c -> "place hold " + c.id() + " on " + c.tenant() + "'s streams " + c.prefix() + "*";
-            case ReleaseHold c -> "release hold " + c.id() + " of " + c.tenant();
+            case PlaceHold c -> "hold " + c.tenant() + "'s streams " + c.prefix() + "*";
+            case ReleaseHold c -> "release a hold of " + c.tenant();
             case IssueCredential c -> "create credential " + c.credential().name();
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
             case AddNode c -> "add node " + c.node().id();

@@ -83,7 +83,7 @@ final class Objections {
         Hold hold = rules.holds().stream().map(held -> held.on(tenant)).filter(held -> held.stops(removal)).findFirst()
                 .orElse(rulings.stopping(removal));
         if (hold != null) {
-            return Reply.Failure.of(ErrorCode.HELD, "the stream is under hold " + hold.id());
+            return Reply.Failure.of(ErrorCode.HELD, "there is a hold on the streams " + hold.prefix() + "*");
         }
         return directory.archive() == null ? Reply.Failure.of(ErrorCode.BAD_REQUEST, RuleBook.NEEDS_ARCHIVE) : null;
     }

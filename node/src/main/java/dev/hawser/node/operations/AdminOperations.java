@@ -14,6 +14,7 @@ import dev.hawser.admin.NodeHistories;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
+import dev.hawser.admin.RuleCalls;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
@@ -24,6 +25,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.DirectoryBase;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
@@ -54,6 +56,7 @@ import java.nio.file.NoSuchFileException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -133,6 +136,9 @@ public final class AdminOperations {
                 caller -> admin.tenants(caller).stream().filter(each -> !each.shards().keyDelimiter().isEmpty())
                         .toList(),
                 (each, out) -> info(each, each.shards().keyDelimiter()).write(out))), PROVISIONER);
+        operations.registerForAdmins(RuleCalls.ALL, operations.onceCurrent(listing(admin::rules, TenantRules::write)),
+                PROVISIONER);
+        RuleOperations.register(operations, admin.engine);
         operations.registerForAdmins(AdminClient.REMOVALS,
                 operations.onceCurrent(listing(_ -> admin.removals(), Outcome::write)), PROVISIONER);
         operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
@@ -178,6 +184,13 @@ public final class AdminOperations {
         return entries.isEmpty()
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
                 : result(Exposure.Page.of(entries, directory)::write);
+    }
+
+    /** A provisioner learns only which of its tenants have been deleted. */
+    private List<TenantRules> rules(Credential caller) {
+        return directory.rules().all().stream().filter(rules -> caller.admin()
+                || (rules.isDeleted() && Objects.requireNonNull(directory.tenant(rules.tenant())).provisioned()))
+                .toList();
     }
 
     private static TenantInfo info(Tenant tenant, String keyDelimiter) {

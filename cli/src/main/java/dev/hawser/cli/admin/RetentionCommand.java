@@ -1,0 +1,89 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.accounts.TenantRules;
+import dev.hawser.directory.records.Change;
+import dev.hawser.node.config.Quantities;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code retention set}, {@code retention clear} and {@code retention list}. */
+public abstract class RetentionCommand extends RuleCommand {
+    record Shown(String tenant, String prefix, @Nullable Long maxAgeSeconds) {}
+
+    /** {@code retention set}. */
+    @Command(description = "Have a tenant's events expire, for good, once they are older than an age. Those that already are expire at once.")
+    public static final class Setting extends RetentionCommand {
+        @Option(names = "--prefix", paramLabel = "TEXT", required = true, description = "The streams whose names begin with this; '' for all.")
+        private String prefix = "";
+
+        @Option(names = "--max-age", paramLabel = "TIME", required = true, description = "How long after its append an event is kept, such as 12h or 90d.")
+        private String maxAge = "";
+
+        private long seconds() {
+            try {
+                Duration age = Quantities.duration(maxAge);
+                requireUsage(age.toSeconds() >= 1 && age.toMillisPart() == 0, "--max-age takes whole seconds, from 1s");
+                return age.toSeconds();
+            } catch (IllegalArgumentException malformed) {
+                throw CliException.usage("--max-age: " + malformed.getMessage());
+            }
+        }
+
+        @Override
+        protected void checkUsage() {
+            super.checkUsage();
+            requirePrefix(prefix);
+            seconds();
+        }
+
+        @Override
+        protected void run(Admin admin) throws InterruptedException {
+            admin.awaitSpread(admin.order(List.of(new Change.SetRetention(tenant, prefix, seconds()))));
+            printRow(new Shown(tenant, prefix, seconds()),
+                    "Tenant " + tenant + "'s events expire after " + age(seconds()) + ", in " + streams(prefix) + ".");
+        }
+    }
+
+    /** {@code retention clear}. */
+    @Command(description = "End the retention of exactly this prefix. What has expired does not come back.")
+    public static final class Clear extends RetentionCommand {
+        @Option(names = "--prefix", paramLabel = "TEXT", description = "The prefix that it was set with (default: '').")
+        private String prefix = "";
+
+        @Override
+        protected void checkUsage() {
+            super.checkUsage();
+            requirePrefix(prefix);
+        }
+
+        @Override
+        protected void run(Admin admin) throws InterruptedException {
+            admin.awaitSpread(admin.order(List.of(new Change.ClearRetention(tenant, prefix))));
+            printRow(new Shown(tenant, prefix, null),
+                    "Cleared tenant " + tenant + "'s retention of " + streams(prefix) + ".");
+        }
+    }
+
+    /** {@code retention list}. */
+    @Command(description = "List a tenant's retentions, one to a line.")
+    public static final class Listing extends RetentionCommand {
+        @Override
+        protected void run(Admin admin) {
+            ordered(admin).rules().maxAges().stream().sorted(Comparator.comparing(TenantRules.MaxAge::prefix))
+                    .forEach(each -> printRow(new Shown(tenant, each.prefix(), each.seconds()),
+                            "%-8s %s".formatted(age(each.seconds()), streams(each.prefix()))));
+        }
+    }
+
+    private static String age(long seconds) {
+        if (seconds % 3600 == 0) {
+            return seconds % 86_400 == 0 ? seconds / 86_400 + "d" : seconds / 3600 + "h";
+        }
+        return seconds % 60 == 0 ? seconds / 60 + "m" : seconds + "s";
+    }
+}

@@ -1,0 +1,105 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RuleCommandsTest {
+    private static OperatedCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws Exception {
+        cluster = new OperatedCluster(dir, 3, 4, Map.of());
+        cluster.ok("tenant create early");
+        cluster.refused("tenant delete early --yes", "needs an archive");
+        cluster.refused("retention set early --prefix= --max-age 1s", "needs an archive");
+        cluster.ok("hold add early");
+        cluster.ok("archive set " + dir.resolve("archive"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static void append(String tenant, String stream) {
+        assertEquals(0, cluster.run(cluster.profile, "{\"kept\":1}".getBytes(StandardCharsets.UTF_8),
+                "append " + tenant + " " + stream).exit());
+    }
+
+    private static boolean isKept(String tenant, String stream) {
+        return cluster.ok("read " + tenant + " " + stream).out().contains("\"kept\"");
+    }
+
+    @Test
+    void aTenantIsDeletedOnlyWhenConfirmedAndNotHeld() {
+        cluster.ok("tenant create leaving --shards 3");
+        append("leaving", "a");
+        assertEquals(2, cluster.run("tenant delete leaving").exit());
+        cluster.ok("hold add leaving --prefix case-");
+        cluster.ok("hold add leaving --prefix case-");
+        assertEquals("streams that begin with case-\n", cluster.ok("hold list leaving").out());
+        cluster.refused("tenant delete leaving --yes", "is held");
+        cluster.refused("hold release leaving", "has no hold on all streams");
+        assertTrue(isKept("leaving", "a"));
+        cluster.ok("hold release leaving --prefix case-");
+        assertEquals("", cluster.ok("hold list leaving").out());
+        cluster.ok("tenant delete leaving --yes");
+        cluster.ok("tenant delete leaving --yes");
+        cluster.refused("read leaving a", "has been deleted");
+        cluster.refused("tenant create leaving", "already exists");
+        cluster.refused("hold add leaving", "has been deleted");
+        assertEquals(List.of(true), cluster.ok("tenant list").out().lines().filter(line -> line.endsWith(", deleted"))
+                .map(line -> line.startsWith("leaving ")).toList());
+    }
+
+    @Test
+    void aRetentionExpiresOnlyItsPrefix() throws Exception {
+        cluster.ok("tenant create ageing");
+        append("ageing", "log-1");
+        append("ageing", "invoice-1");
+        cluster.ok("retention set ageing --prefix= --max-age 90d");
+        cluster.refused("retention set ageing --prefix invoice- --max-age 3650d", "cannot be kept longer");
+        cluster.ok("retention set ageing --prefix log- --max-age 1s");
+        assertEquals("90d      all streams\n1s       streams that begin with log-\n",
+                cluster.ok("retention list ageing").out());
+        cluster.await("the log expires", () -> !isKept("ageing", "log-1"));
+        assertTrue(isKept("ageing", "invoice-1"));
+        cluster.ok("retention clear ageing --prefix log-");
+        cluster.refused("retention clear ageing --prefix log-", "has no retention");
+    }
+
+    @Test
+    void badInputIsRefused() {
+        for (String line : List.of("retention set early --max-age 1d", "retention set early --prefix a --max-age 0s",
+                "retention set early --prefix a --max-age 1500ms", "retention set early --prefix a --max-age soon",
+                "hold add early --prefix a*", "hold add early --timeout 0", "credential create --monitor --erase")) {
+            assertEquals(2, cluster.run(line).exit(), line);
+        }
+        cluster.refused("hold add nobody", "no such tenant");
+    }
+
+    @Test
+    void aProvisionerCanNeitherRemoveNorGrantTheRightTo() {
+        Path provisioner = cluster.dir.resolve("provisioner.profile");
+        cluster.ok("credential create --provisioner --out " + provisioner);
+        assertEquals(0, cluster.run(provisioner, new byte[0], "tenant create own").exit());
+        cluster.ok("hold add own --prefix x");
+        for (String line : List.of("credential create own --erase", "tenant delete own --yes",
+                "retention set own --prefix a --max-age 1s", "hold release own --prefix x")) {
+            assertEquals(1, cluster.run(provisioner, new byte[0], line).exit(), line);
+        }
+        assertEquals(0, cluster.run(provisioner, new byte[0], "tenant list").exit());
+        cluster.ok("credential create own --erase");
+        assertEquals(1,
+                cluster.ok("credential list own").out().lines().filter(line -> line.contains("+erase")).count());
+    }
+}
