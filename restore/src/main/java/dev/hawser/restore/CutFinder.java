@@ -3,6 +3,7 @@ package dev.hawser.restore;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -137,6 +138,10 @@ public final class CutFinder {
 
         private Cut cut(LogPosition end, Cut.@Nullable Certified certified, boolean signersRetired) {
             String problem = damagedThrough > end.index() ? damage : damagedRecovery;
+            if (problem != null && end.index() == 0
+                    && Fetch.patiently(() -> PurgeMarks.begunThrough(certificates.objects)) > 0) {
+                problem += "; no cut before its last purge can be restored, so a cut here keeps nothing of the shard";
+            }
             if (floorIsGone || end.index() < certificates.floor()) {
                 problem = "it was restored through entry " + certificates.floor()
                         + ", and the archive no longer proves that much" + (problem == null ? "" : ": " + problem);

@@ -3,9 +3,11 @@ package dev.hawser.archive.purge;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -16,7 +18,7 @@ import java.util.stream.Collectors;
 public final class PurgeMarks {
     private static final String BEGUN = "begun/";
     private static final String DONE = "done/";
-    private static final Pattern NAME = Pattern.compile(".*/([0-3][0-9a-f]{15})-[0-9a-f]{64}");
+    private static final Pattern NAME = Pattern.compile(".*/([0-3][0-9a-f]{15})-([0-9a-f]{64})");
 
     private PurgeMarks() {}
 
@@ -30,12 +32,20 @@ public final class PurgeMarks {
         return greatest(objects, DONE);
     }
 
+    /** The base that the newest purge names, which proves what it has taken. Nothing says that it is certified. */
+    public static Optional<Hash> newestBase(ShardObjects objects) {
+        return newest(objects, BEGUN).map(name -> Hash.read(new WireReader(HexFormat.of().parseHex(name.group(2)))));
+    }
+
     private static long greatest(ShardObjects objects, String kind) {
+        return newest(objects, kind).map(name -> WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1)))
+                .orElse(0L);
+    }
+
+    private static Optional<Matcher> newest(ShardObjects objects, String kind) {
         return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + kind, "")
                 .map(item -> NAME.matcher(item.name()))
-                .filter(Matcher::matches)
-                .map(name -> WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1))).findFirst()
-                .orElse(0L);
+                .filter(Matcher::matches).findFirst();
     }
 
     static void begin(ShardObjects objects, Base swept) {

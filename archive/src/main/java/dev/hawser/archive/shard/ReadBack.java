@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
 import dev.hawser.archive.volume.VolumeBuffer;
@@ -91,6 +92,10 @@ public final class ReadBack {
     /** Returns false if no purge can have been over it. */
     private boolean planAsPurged(Base base) {
         Base known = objects.base(newest);
+        if (base.end().index() > known.sweptThrough()) {
+            // This replica may have been away. What the purge kept must still be there, and hash to this volume's chain.
+            known = PurgeMarks.newestBase(objects).map(objects::base).orElse(known);
+        }
         if (base.end().index() > known.sweptThrough()) {
             return false;
         }

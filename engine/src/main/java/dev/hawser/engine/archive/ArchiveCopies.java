@@ -62,7 +62,7 @@ final class ArchiveCopies {
         List<Stretch> parts = new ArrayList<>();
         try {
             long bytes = 0;
-            for (Stretch part = next(history, shard, from, pastTerm); part != null;) {
+            for (Stretch part = next(history, shard, from, pastTerm); part != null && isWhole(part);) {
                 parts.add(part);
                 bytes += part.weight();
                 boolean enough = bytes >= (part.end().term() > pastTerm ? SLICE_BYTES : MOST_BYTES);
@@ -74,6 +74,12 @@ final class ArchiveCopies {
             set.repairs.found(damage);
         }
         return new Slice(parts);
+    }
+
+    /** A log takes no entry that has been purged. */
+    private static boolean isWhole(Stretch part) {
+        return !(part instanceof SealedBatch batch)
+                || batch.entries().stream().noneMatch(entry -> entry.body().hasStubs());
     }
 
     /** Entries that replace others must arrive in one message, which a run cannot share. */

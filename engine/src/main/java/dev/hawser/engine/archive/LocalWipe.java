@@ -6,6 +6,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,16 @@ public final class LocalWipe {
         }
     }
 
+    /** Only a purge has a base swept. So a node that was away, or whose disk was put back, needs no telling once it has that base. */
+    private void followSweep(HostedShard shard) {
+        StoredBase own = loop.store.trims().base(shard.id);
+        if (own != null && own.base().sweptThrough() > 0) {
+            wanted.merge(shard.id, own.base().sweptThrough(), Math::max);
+        }
+    }
+
     void eachSecond() {
+        set.all().forEach(this::followSweep);
         wanted.keySet().removeIf(this::isGone);
         wanted.keySet().stream().map(set::get).filter(Objects::nonNull).forEach(this::trim);
         Set<Integer> now = wanted.keySet().stream().filter(this::isReady)

@@ -59,6 +59,7 @@ public final class Histories {
     private final LinkedHashMap<Place, LogPosition> positions = new LinkedHashMap<>();
     private volatile ObjIntConsumer<String> losses = (_, _) -> {};
     private volatile long formerRestsUntil;
+    private volatile Runnable otherCache = () -> {};
 
     public Histories(Loop loop) {
         this.loop = loop;
@@ -136,6 +137,12 @@ public final class Histories {
     public void dropCaches() {
         indexPages.clear();
         volumePages.clear();
+        otherCache.run();
+    }
+
+    /** For a cache of events that the node keeps outside the engine. */
+    public void dropWithCaches(Runnable drop) {
+        otherCache = drop;
     }
 
     public void tick() {

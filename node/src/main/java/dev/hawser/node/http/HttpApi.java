@@ -40,6 +40,7 @@ final class HttpApi {
     private final Pools pools;
     private final ConnectionBuffers buffers;
     private final Lobby lobby;
+    final ReadAhead ahead;
     private final LongAdder connections = new LongAdder();
     private final Endpoints endpoints = new Endpoints();
     private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
@@ -51,7 +52,7 @@ final class HttpApi {
         this.buffers = buffers;
         pools = buffers.pools();
         lobby = new Lobby(pools, refused);
-        ReadAhead ahead = new ReadAhead(pools.get(Resource.BYTES).capacity() / READ_AHEAD_PART);
+        ahead = new ReadAhead(pools.get(Resource.BYTES).capacity() / READ_AHEAD_PART);
         FeedEndpoints feeds = new FeedEndpoints(backend, limits, ahead);
         PositionEndpoints positions = new PositionEndpoints(backend);
         GroupEndpoints groups = new GroupEndpoints(backend, ahead);

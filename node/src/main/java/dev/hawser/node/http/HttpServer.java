@@ -164,6 +164,7 @@ public final class HttpServer implements AutoCloseable {
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads());
         HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals(), node.slowRequests());
+        node.engine().histories().dropWithCaches(api.ahead::clear);
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded, ownExpiry);
         api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)

@@ -96,7 +96,7 @@ public final class AdminOperations {
     public static void register(NodeContext node, Operations operations) {
         AdminOperations admin = new AdminOperations(node);
         RollCalls.register(node, operations);
-        new WipeOperations(node.engine()).register(operations);
+        new WipeOperations(node.engine(), node.config().data()).register(operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
         RecoveryOperations.register(node.engine(), operations);
         operations.registerForAdmins(AdminClient.STATUS,

@@ -8,17 +8,28 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.LocalWipe;
+import dev.hawser.node.SetAside;
 import dev.hawser.protocol.Shards;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 
-/** A node's side of {@link Wipes}. */
-record WipeOperations(Engine engine) {
+/**
+ * A node's side of {@link Wipes}. Events that a recovery set aside may be nowhere else, and no removal proves anything about them. So
+ * the node leaves their files to the operator, and calls nothing of that shard gone while it has one.
+ */
+record WipeOperations(Engine engine, Path data) {
     void register(Operations operations) {
         operations.registerForAdmins(Wipes.WIPE, (_, call) -> wipe(call.body()));
         operations.registerForAdmins(Wipes.GONE_THROUGH, (_, call) -> goneThrough(call.body()), Access.MONITOR);
@@ -28,7 +39,7 @@ record WipeOperations(Engine engine) {
         });
     }
 
-    private Reply wipe(byte[] body) throws InterruptedException, ExecutionException {
+    private Reply wipe(byte[] body) throws InterruptedException, ExecutionException, IOException {
         Directory directory = engine.directory();
         Map<Integer, Long> through = WireReader.whole(body, in -> Wipes.read(in, directory.shardCount()));
         requireShards(through.keySet());
@@ -36,14 +47,29 @@ record WipeOperations(Engine engine) {
             return Reply.Failure.of(ErrorCode.BEHIND, "this node has yet to hear of level 4, or of an archive");
         }
         LocalWipe.Wait wait = engine.wipe(through).get();
+        Optional<Path> aside = through.keySet().stream().map(SetAside.byShard(data)::get).filter(Objects::nonNull)
+                .findFirst();
+        if (wait.reason().isEmpty() && aside.isPresent()) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, aside.get()
+                    + " holds events that a recovery gave up, and removed ones may be among them; take what you need, and delete it");
+        }
         return new Reply.Result(new WireWriter().string(wait.reason()).bool(wait.needsFlush()).toBytes());
     }
 
-    private Reply goneThrough(byte[] body) {
+    private Reply goneThrough(byte[] body) throws IOException {
         List<Integer> shards = WireReader.whole(body, in -> in.list(engine.directory().shardCount(), Shards::read));
         requireShards(shards);
+        Set<Integer> aside = SetAside.byShard(data).keySet();
         return new Reply.Result(Wipes.write(shards.stream().distinct()
-                .collect(Collectors.toMap(shard -> shard, engine.store().trims()::goneThrough))));
+                .collect(Collectors.toMap(shard -> shard,
+                        shard -> aside.contains(shard) ? 0 : goneThrough(shard)))));
+    }
+
+    /** A base's heads have removed events' ids until it is swept. */
+    private long goneThrough(int shard) {
+        Trims trims = engine.store().trims();
+        StoredBase own = trims.base(shard);
+        return Math.min(trims.goneThrough(shard), own == null ? Long.MAX_VALUE : own.base().sweptThrough());
     }
 
     private void requireShards(Collection<Integer> shards) {

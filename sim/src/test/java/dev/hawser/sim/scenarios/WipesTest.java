@@ -11,13 +11,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.engine.archive.Archiver;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,8 +80,7 @@ class WipesTest {
     @Test
     void powerMayFailAtAnyMoment() {
         playKeeping((s, archivist) -> {
-            long through = mark(s);
-            archivist.flushAll();
+            long through = mark(s, archivist);
             for (long millis = 100; !isGone(s.b, through); millis += 150) {
                 assertTrue(millis < 20_000);
                 ask(s.b, through);
@@ -89,8 +96,7 @@ class WipesTest {
     @Test
     void anOldDiskAndACopyFromANodeThatWasNotWipedAreNotCalledGone() {
         playKeeping((s, archivist) -> {
-            long through = mark(s);
-            archivist.flushAll();
+            long through = mark(s, archivist);
             wipe(s, through, List.of(s.d));
             s.moveAndWait(s.a, s.b, s.d);
             assertTrue(hasMarker(s.d));
@@ -103,6 +109,105 @@ class WipesTest {
             assertFalse(isGone(s.b, through) && hasMarker(s.b));
             wipe(s, through, s.nodes);
         });
+    }
+
+    @Test
+    void aMemberThatMissedAPurgeCatchesUpAndWipesItself() {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            s.c.kill();
+            eraseAndPurge(s);
+            Archiving.members(s).forEach(member -> {
+                member.kill();
+                member.start();
+            });
+            s.c.start();
+            s.recover();
+            assertGoesUnasked(s);
+        });
+    }
+
+    @Test
+    void soDoesAnOldDiskWithTheHeadsOfAnEarlierBase() {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            ask(s.c, lastEvent(s));
+            s.until("it has heads with the id", () -> isGone(s.c, lastEvent(s)) && hasMarker(s.c));
+            SimulatedDisk backup = s.c.disk.copy();
+            eraseAndPurge(s);
+            s.c.restore(backup);
+            s.c.start();
+            s.recover();
+            assertGoesUnasked(s);
+        });
+    }
+
+    @Test
+    void aFormerMemberThatMissedAPurgeWritesNothingBackAndDeletesItsLog() {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            s.c.kill();
+            s.moveAndWait(s.a, s.b, s.d);
+            long through = eraseAndPurge(s);
+            s.c.start();
+            s.recover();
+            wipe(s, through, s.nodes);
+            assertGoesUnasked(s);
+        });
+    }
+
+    private static long mark(Stage s, Archivist archivist) {
+        long through = mark(s);
+        archivist.flushAll();
+        return through;
+    }
+
+    /** The marker is also the stream's greatest id, which heads hold. */
+    private static void markAndArchive(Stage s, Archivist archivist) {
+        commit(s, new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
+                List.of(Event.binary(MARKER, "", s.newAppend(0, 5000).events().getFirst().data()))));
+        archivist.flushAll();
+        s.settle();
+        assertEquals(2, markedObjects(s).size(), "the bodies and the heads");
+    }
+
+    /** As {@code archive purge} does. Returns the index that it is gone through. */
+    private static long eraseAndPurge(Stage s) {
+        new Removing(s).erase(Stage.STREAM);
+        long through = flush(s, Archiver.Depth.SWEEP).sweptThrough();
+        wipe(s, through, s.nodes.stream().filter(node -> node.boot() != null).toList());
+        ShardPurge purge = new ShardPurge(objects(s), (MemoryStore) s.world.archive.faultless());
+        purge.run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, false);
+        assertEquals(List.of(), markedObjects(s));
+        return through;
+    }
+
+    private static Base flush(Stage s, Archiver.Depth depth) {
+        Machine leader = s.leader(members(s));
+        CompletableFuture<Void> done = leader.boot().engine().archiveFlush(0, depth);
+        s.until("it is archived", done::isDone);
+        s.assume(!done.isCompletedExceptionally());
+        return objects(s).base(s.replica(leader).log().archived().statement().base());
+    }
+
+    private static ShardObjects objects(Stage s) {
+        return new ShardObjects(s.world.archive.faultless(), s.world.cluster(), 0);
+    }
+
+    private static List<String> markedObjects(Stage s) {
+        return Archiving.objects(s).entrySet().stream()
+                .filter(each -> new String(each.getValue(), ISO_8859_1).contains(MARKER)).map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static void assertGoesUnasked(Stage s) {
+        for (int second = 0; s.nodes.stream().anyMatch(WipesTest::hasMarker); second++) {
+            assertTrue(second < 60, "a disk still has it");
+            s.run(SECOND);
+        }
+        s.run(15 * SECOND);
+        assertEquals(List.of(), markedObjects(s));
+        members(s).forEach(member -> Stage.assertRefused(s.ask(member, s.newRead(null)), ErrorCode.ERASED));
     }
 
     private static Request.Append marked(Stage s, int number) {

@@ -6,6 +6,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -71,8 +72,11 @@ public final class Residue {
         wiping.put(shard, through);
     }
 
-    public synchronized void endWipe() {
+    /** The wipe has read the whole log, and {@code present} has every shard that it met, or that had a replica when it began. */
+    public synchronized void endWipe(Set<Integer> present) {
+        present.forEach(shard -> listed.putIfAbsent(shard, others));
         wiping.forEach((shard, through) -> listed.put(shard, Math.max(goneThrough(shard), through)));
         wiping.clear();
+        others = ALL;
     }
 }

@@ -15,8 +15,10 @@ import dev.hawser.storage.log.Segment;
 import dev.hawser.storage.log.SegmentReader;
 import dev.hawser.storage.recovery.Recovery;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * they are, so it reads every segment. It hands one that has any to the {@link Compactor}, and reads the result too.
  */
 public final class Wiper {
-    /** @param end the base of the segment that was begun for it */
-    private record Wipe(Set<Integer> shards, long end) {}
+    /**
+     * @param end the base of the segment that was begun for it
+     * @param present gathers the shards that have a replica, or an entry in the log
+     */
+    private record Wipe(Set<Integer> shards, long end, Set<Integer> present) {}
 
     private final Disk disk;
     private final LogFiles files;
@@ -66,7 +71,9 @@ public final class Wiper {
             catalog.residue.beginWipe(shard, replica == null ? Residue.ALL : replica.trimmedIndex());
         }
         cleanTo = 0;
-        wipe = new Wipe(Set.copyOf(shards), end);
+        wipe = new Wipe(Set.copyOf(shards), end,
+                catalog.replicas().stream().map(replica -> replica.shard)
+                        .collect(Collectors.toCollection(HashSet::new)));
     }
 
     /** It says no more than a restart would. */
@@ -105,7 +112,7 @@ public final class Wiper {
             return false;
         }
         if (search == null || !search.isCurrent()) {
-            search = new Search(segment, current.shards);
+            search = new Search(segment, current);
         }
         return search.step();
     }
@@ -113,7 +120,7 @@ public final class Wiper {
     private boolean finish(Wipe done) throws IOException {
         if (!isSaving) {
             disk.syncFolder();
-            catalog.residue.endWipe();
+            catalog.residue.endWipe(done.present);
             wantsManifest.set(true);
             isSaving = true;
             return true;
@@ -127,13 +134,13 @@ public final class Wiper {
 
     private final class Search implements LogVisitor {
         final Segment segment;
-        private final Set<Integer> shards;
+        private final Wipe of;
         private final SegmentReader reader;
         boolean found;
 
-        Search(Segment segment, Set<Integer> shards) throws IOException {
+        Search(Segment segment, Wipe of) throws IOException {
             this.segment = segment;
-            this.shards = shards;
+            this.of = of;
             if (window == null) {
                 window = new ReadWindow(disk, Background.stepBytes(settings));
             }
@@ -163,7 +170,10 @@ public final class Wiper {
 
         @Override
         public void record(LogRecord record) {
-            found |= record.kind().holdsEntries() && shards.contains(record.shard()) && !live.holds(record);
+            if (record.kind().holdsEntries()) {
+                of.present.add(record.shard());
+                found |= of.shards.contains(record.shard()) && !live.holds(record);
+            }
         }
 
         @Override
