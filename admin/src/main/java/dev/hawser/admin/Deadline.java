@@ -18,6 +18,10 @@ public final class Deadline {
         Thread.sleep(limit.minusNanos(System.nanoTime() - startedAt));
     }
 
+    public boolean hasPassed() {
+        return System.nanoTime() - startedAt >= limit.toNanos();
+    }
+
     /** Sleeps a little and returns true, or returns false if the time is up. */
     public boolean pause() throws InterruptedException {
         Duration spent = Duration.ofNanos(System.nanoTime() - startedAt);

@@ -1,6 +1,7 @@
 package dev.hawser.cli;
 
 import dev.hawser.cli.admin.ArchiveFlush;
+import dev.hawser.cli.admin.ArchivePurge;
 import dev.hawser.cli.admin.ArchiveSet;
 import dev.hawser.cli.admin.ArchiveStatusCommand;
 import dev.hawser.cli.admin.ArchiveVerify;
@@ -155,6 +156,7 @@ public final class Commands {
         // The archive
         routes.add(new Route("archive set", ArchiveSet.class));
         routes.add(new Route("archive flush", ArchiveFlush.class));
+        routes.add(new Route("archive purge", ArchivePurge.class));
         routes.add(new Route("archive status", ArchiveStatusCommand.class));
         routes.add(new Route("archive verify", ArchiveVerify.class));
         // Proofs

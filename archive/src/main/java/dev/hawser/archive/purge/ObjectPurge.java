@@ -51,6 +51,7 @@ record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents conte
         SortedMap<Integer, byte[]> pages = new TreeMap<>();
         source.pages.forEach(page -> pages.put(page.offset(),
                 page.content().hasExcess(removals) ? page.content().stripped(removals) : page.bytes()));
+        PurgeMarks.requireNotOvertaken(objects, through);
         objects.store().put(objects.name(edition), Edition.of(pages));
         if (hasExcess(read(edition)) || !objects.editions(original).contains(edition)) {
             throw StoreException.wrong(objects.name(edition), "it is not what was to be stored, or is not listed");

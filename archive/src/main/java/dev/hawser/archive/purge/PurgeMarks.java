@@ -2,6 +2,7 @@ package dev.hawser.archive.purge;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
@@ -46,6 +47,14 @@ public final class PurgeMarks {
         return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + kind, "")
                 .map(item -> NAME.matcher(item.name()))
                 .filter(Matcher::matches).findFirst();
+    }
+
+    /** An edition that it wrote after the later purge had been there would hold events that the other has deleted. */
+    static void requireNotOvertaken(ShardObjects objects, long through) {
+        if (begunThrough(objects) > through) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "by " + ShardObjects.purgedFolder(objects.shard())
+                    + BEGUN + ", a purge of later removals has overtaken this one; run it again");
+        }
     }
 
     static void begin(ShardObjects objects, Base swept) {

@@ -51,7 +51,7 @@ final class PurgePlan {
     private final Map<Id128, Reach> reaches = new HashMap<>();
     private @Nullable Base swept;
 
-    /** @param isUnsettled whether the store has an original beside an edition of it */
+    /** @param isUnsettled whether the store has several forms of an object */
     PurgePlan(ShardObjects objects, PageReader heads, Base newest, Predicate<ObjectId> isUnsettled) {
         this.objects = objects;
         this.heads = heads;

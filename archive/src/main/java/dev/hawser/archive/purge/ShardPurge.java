@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes out of the store all that one shard's archived removals cover. It can be stopped anywhere, and run again or twice at once. Every call
@@ -39,8 +40,9 @@ public final class ShardPurge {
      * @param rewritten the objects that were replaced by editions
      * @param deleted the other objects that were deleted
      * @param hasOtherHistory whether volumes remain that were certified in a history which has been given up
+     * @param damage of the first volume that could not be purged, or null
      */
-    public record Outcome(int rewritten, int deleted, boolean hasOtherHistory) {}
+    public record Outcome(int rewritten, int deleted, boolean hasOtherHistory, @Nullable String damage) {}
 
     private final ShardObjects objects;
     private final Shredder shredder;
@@ -69,13 +71,15 @@ public final class ShardPurge {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive shows no volume from after the purge began");
         }
+        PurgeMarks.requireNotOvertaken(objects, newest.sweptThrough());
         Map<String, List<Shredder.Copy>> copies = list();
-        Set<String> withEditions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
-                .map(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1)).collect(Collectors.toSet());
+        Map<String, Long> editions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
+                .map(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1))
+                .collect(Collectors.groupingBy(folder -> folder, Collectors.counting()));
         PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
         PurgePlan plan = new PurgePlan(objects, heads, newest,
-                object -> copies.containsKey(objects.name(object))
-                        && withEditions.contains(objects.editionsFolder(object)));
+                object -> editions.getOrDefault(objects.editionsFolder(object),
+                        0L) > (copies.containsKey(objects.name(object)) ? 0 : 1));
         Base swept = plan.swept();
         List<String> strays = listed.values().stream().map(List::getFirst)
                 .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy))
@@ -89,21 +93,30 @@ public final class ShardPurge {
         gone.addAll(delete(keepsStrays ? List.of() : strays, copies));
         int deleted = gone.size();
         Coverage removals = new ArchivedRemovals(swept, heads);
+        String damage = null;
         for (PurgePlan.Target target : plan.targets) {
-            ObjectPurge purge = new ObjectPurge(objects, shredder,
-                    new VolumeContents(objects, objects.base(target.base()), target.first(), verifies), removals,
-                    swept.end().index());
-            for (ObjectId original : target.originals()) {
-                if (purge.run(original, copies.getOrDefault(objects.name(original), List.of()))) {
-                    gone.add(objects.name(original));
+            try {
+                ObjectPurge purge = new ObjectPurge(objects, shredder,
+                        new VolumeContents(objects, objects.base(target.base()), target.first(), verifies), removals,
+                        swept.end().index());
+                for (ObjectId original : target.originals()) {
+                    if (purge.run(original, copies.getOrDefault(objects.name(original), List.of()))) {
+                        gone.add(objects.name(original));
+                    }
                 }
+            } catch (StoreException failure) {
+                if (!failure.isDamage()) {
+                    throw failure;
+                }
+                damage = damage == null ? failure.getMessage() : damage;
             }
         }
         requireGone(gone);
-        if (!keepsStrays) {
+        PurgeMarks.requireNotOvertaken(objects, swept.end().index());
+        if (!keepsStrays && damage == null) {
             PurgeMarks.finish(objects, swept);
         }
-        return new Outcome(gone.size() - deleted, deleted, keepsStrays);
+        return new Outcome(gone.size() - deleted, deleted, keepsStrays, damage);
     }
 
     /** Returns those that were there. */

@@ -16,12 +16,14 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Coverage;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,8 +147,11 @@ public final class VolumeContents {
         PurgedPage page = PurgedPage.read(objects.cluster(), bytes);
         WireReader.require(page.entries().size() == expected.entries.size(),
                 "a page has other entries than its chain says");
+        List<Entry> inOrder = byTenant
+                ? page.entries().stream().sorted(Comparator.comparingLong(Entry::index)).toList()
+                : page.entries();
         for (int at = 0; at < expected.entries.size(); at++) {
-            PurgedPage.prove(page.entries().get(at), expected.entries.get(at), removals);
+            PurgedPage.prove(inOrder.get(at), expected.entries.get(at), removals);
         }
         Seal seal = page.seal();
         WireReader.require(byTenant || (seal != null && verifies.test(seal, expected.entries.getLast().hash())),

@@ -105,7 +105,7 @@ final class SampleShard {
         return bytes;
     }
 
-    private SealedBatch batch(List<Body> bodies) {
+    SealedBatch batch(List<Body> bodies) {
         for (Body body : bodies) {
             entries.add(new Entry(CLUSTER, SHARD, 1, end.index() + 1, end.hash(), body));
             end = entries.getLast().position();
@@ -136,6 +136,11 @@ final class SampleShard {
             @Override
             public List<byte[]> readAll(List<Extent> extents) {
                 return count(objects.readAll(extents));
+            }
+
+            @Override
+            public List<ObjectId> editions(ObjectId original) {
+                return objects.editions(original);
             }
         }, new PageCache(cacheBytes));
     }

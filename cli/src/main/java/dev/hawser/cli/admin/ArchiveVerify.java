@@ -139,6 +139,12 @@ public final class ArchiveVerify extends HawserCommand {
         }
     }
 
+    static HistoryChoice.Live live(Admin admin, ClusterStatus status) {
+        return new HistoryChoice.Live(admin.evidence().position(status.directory().version()).orElseThrow(),
+                ArchiveSummary.of(status).shards().values().stream()
+                        .collect(Collectors.toMap(NodeArchive.Shard::shard, NodeArchive.Shard::archived)));
+    }
+
     private Source ask() throws IOException, InterruptedException {
         try (Admin admin = Admin.connect(profilePath())) {
             ClusterStatus status = admin.status();
@@ -150,9 +156,7 @@ public final class ArchiveVerify extends HawserCommand {
             ArchiveSummary archive = ArchiveSummary.of(status);
             return new Source(location, survey.namesAnother(archive.era())
                     ? null
-                    : new HistoryChoice.Live(admin.evidence().position(status.directory().version()).orElseThrow(),
-                            archive.shards().values().stream()
-                                    .collect(Collectors.toMap(NodeArchive.Shard::shard, NodeArchive.Shard::archived))),
+                    : live(admin, status),
                     archive.isWhole() ? null : archive.whyNotWhole());
         }
     }

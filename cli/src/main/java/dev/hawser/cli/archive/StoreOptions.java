@@ -2,6 +2,7 @@ package dev.hawser.cli.archive;
 
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.files.PrivateFiles;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,24 @@ public final class StoreOptions {
 
     public ObjectStore open(ArchiveLocation location, Hash cluster) throws IOException {
         return Stores.open(location, cluster, keys(location));
+    }
+
+    public Shredder shredder(ArchiveLocation location, Hash cluster) throws IOException {
+        return Stores.shredder(location, cluster, keys(location));
+    }
+
+    /** Shows that these credentials can write an object, find its versions and delete them. */
+    public static void probe(ObjectStore store, Shredder shredder) {
+        String name = "probes/" + UUID.randomUUID();
+        store.put(name, Content.of(name.getBytes(StandardCharsets.US_ASCII)));
+        Supplier<List<Shredder.Copy>> copies = () -> shredder.copies("probes/").stream()
+                .filter(copy -> copy.name().equals(name)).toList();
+        List<Shredder.Copy> found = copies.get();
+        found.forEach(shredder::delete);
+        if (found.isEmpty() || !copies.get().isEmpty()) {
+            throw CliException.failed(
+                    "the archive's store does not list an object's versions, or does not delete them, so it cannot be purged");
+        }
     }
 
     /** Makes a folder an archive, and probes it. */

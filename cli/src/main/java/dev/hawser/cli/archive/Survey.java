@@ -65,6 +65,12 @@ public final class Survey {
     @Option(names = "--history", paramLabel = "NAME", order = 922, description = "Which branch to follow where a shard or the directory forks: a name from the refusal, or `newest` for the one written to last. May be repeated.")
     private List<String> histories = new ArrayList<>();
 
+    public static Survey quick() {
+        Survey survey = new Survey();
+        survey.quick = true;
+        return survey;
+    }
+
     public boolean isQuick() {
         return quick;
     }
