@@ -38,7 +38,7 @@ record S3Reply(String root, Map<String, String> fields, List<Map<String, String>
         xml.nextTag();
         S3Reply reply = new S3Reply(xml.getLocalName(), new HashMap<>(), new ArrayList<>());
         while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
-            if (xml.getLocalName().equals("Contents") || xml.getLocalName().equals("Version")) {
+            if (List.of("Contents", "Version", "DeleteMarker").contains(xml.getLocalName())) {
                 reply.contents.add(new HashMap<>());
                 while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
                     reply.contents.getLast().put(xml.getLocalName(), text(xml));

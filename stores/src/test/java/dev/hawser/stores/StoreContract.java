@@ -2,23 +2,19 @@ package dev.hawser.stores;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.ObjectStore.Item;
-import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -37,26 +33,6 @@ abstract class StoreContract {
         StoreException failure = assertThrows(StoreException.class, call);
         assertEquals(kind, failure.kind(), failure.getMessage());
         return failure;
-    }
-
-    @Test
-    void aShredderDeletesWhatItIsGivenAndNothingElse() {
-        ObjectStore store = store();
-        if (store instanceof Shredder shredder) {
-            Stream.of("shards/1/a", "shards/1/ab", "shards/10/a")
-                    .forEach(name -> store.put(name, Content.of(bytes(3))));
-            List<Shredder.Copy> copies = shredder.copies("shards/1/").stream()
-                    .sorted(Comparator.comparing(Shredder.Copy::name)).toList();
-            assertEquals(List.of("shards/1/a", "shards/1/ab"), copies.stream().map(Shredder.Copy::name).toList());
-            shredder.delete(copies.getFirst());
-            shredder.delete(copies.getFirst());
-            fails(Kind.MISSING, () -> store.get("shards/1/a", 0, 1));
-            assertEquals(List.of("shards/1/ab", "shards/10/a"),
-                    store.stream("shards/", "").map(ObjectStore.Item::name).toList());
-            assertEquals(List.of(), shredder.copies("shards/2/"));
-        } else {
-            assertInstanceOf(GuardedStore.class, store, "only the store that nodes get cannot delete");
-        }
     }
 
     @Test

@@ -14,7 +14,7 @@ public interface Shredder {
      */
     record Copy(String name, String version, long size) {}
 
-    /** All that lies directly in a folder, with each old version, and what an interrupted upload has left. */
+    /** All that lies directly in a folder, with each old version and delete marker, and what an interrupted upload has left. */
     List<Copy> copies(String folder);
 
     /** Whether that is what an upload leaves until it ends. One that is still under way fails if this is deleted. */

@@ -26,10 +26,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -44,7 +44,7 @@ import picocli.CommandLine.Option;
 @Command(description = "Delete the bytes of all that has been erased, deleted or has expired so far, from the nodes and from the archive. In S3 it needs credentials that may delete versions. It can be interrupted, and run again.")
 public final class ArchivePurge extends AdminCommand {
     record Purged(boolean gone, int shards, long objectsRewritten, long objectsDeleted,
-            SortedMap<Integer, String> nodesLeft, List<String> problems) {}
+            NavigableMap<Integer, String> nodesLeft, List<String> problems) {}
 
     /** A volume's entries, its edition, and the shard's listing. */
     private static final long HEAP_BYTES_EACH = 160 << 20;
@@ -62,7 +62,7 @@ public final class ArchivePurge extends AdminCommand {
     @Mixin
     private StoreOptions stores = new StoreOptions();
 
-    private final SortedMap<Integer, String> problems = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
     private final AtomicLong rewritten = new AtomicLong();
     private final AtomicLong deleted = new AtomicLong();
 
@@ -113,9 +113,9 @@ public final class ArchivePurge extends AdminCommand {
         }
 
         void run(Set<Integer> all) throws IOException, InterruptedException {
-            SortedSet<Integer> shards = archive(AdminClient.ARCHIVE_FLUSH, all)
+            NavigableSet<Integer> shards = archive(AdminClient.ARCHIVE_FLUSH, all)
                     .shardsWhere(base -> base.rulings().lastRemoval() > 0);
-            SortedMap<Integer, String> nodesLeft = new TreeMap<>();
+            NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
             if (!shards.isEmpty()) {
                 StoreOptions.probe(store, shredder);
                 nodesLeft.putAll(wipeNodes(archive(AdminClient.ARCHIVE_SWEEP, shards)));
@@ -139,16 +139,16 @@ public final class ArchivePurge extends AdminCommand {
         }
 
         /** A node that is not done may be keeping the last sound copy of a volume, which it can write again only until the store is purged. */
-        private SortedMap<Integer, String> wipeNodes(NewestBases swept) throws InterruptedException {
+        private Map<Integer, String> wipeNodes(NewestBases swept) throws InterruptedException {
             Map<Integer, Long> through = swept.byShard().values().stream()
                     .collect(Collectors.toMap(Base::shard, Base::sweptThrough));
             Deadline deadline = deadline();
-            SortedMap<Integer, String> left = wipes.wipe(through,
+            Map<Integer, String> left = wipes.wipe(through,
                     () -> new Flush(admin, through.keySet()).ask(admin.status()), awaited -> {
                         terminal().progress(awaited);
                         return !deadline.hasPassed();
                     });
-            SortedMap<Integer, String> busy = new TreeMap<>(left);
+            NavigableMap<Integer, String> busy = new TreeMap<>(left);
             if (!busy.isEmpty()) {
                 busy.keySet().removeAll(wipes.goneThrough(through.keySet()).silent());
             }
@@ -189,12 +189,12 @@ public final class ArchivePurge extends AdminCommand {
         }
     }
 
-    private static String describe(SortedMap<Integer, String> nodes) {
+    private static String describe(NavigableMap<Integer, String> nodes) {
         return Names.nodes(nodes.keySet()) + " may still hold removed events ("
                 + Terminal.printable(nodes.firstEntry().getValue()) + ")";
     }
 
-    private void report(int shards, SortedMap<Integer, String> nodesLeft) {
+    private void report(int shards, NavigableMap<Integer, String> nodesLeft) {
         List<String> lines = problems.entrySet().stream().map(each -> "shard " + each.getKey() + ": " + each.getValue())
                 .toList();
         if (json()) {

@@ -20,9 +20,9 @@ import dev.hawser.restore.HistoryChoice;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The newest base of each of some shards, as the archive itself proves it, in the history that a running cluster is in. */
-record NewestBases(Directory directory, SortedMap<Integer, Base> byShard) {
+record NewestBases(Directory directory, NavigableMap<Integer, Base> byShard) {
     /** Leaves out a shard with nothing archived. It fails on any doubt, since objects are deleted on its word. */
     static NewestBases read(Admin admin, ClusterStatus status, ObjectStore store, TrustRoot root, Set<Integer> shards,
             Terminal terminal)
@@ -54,13 +54,13 @@ record NewestBases(Directory directory, SortedMap<Integer, Base> byShard) {
         if (!problems.isEmpty()) {
             throw CliException.failed("the archive does not verify: " + CutReport.firstOf(problems));
         }
-        SortedMap<Integer, Base> byShard = new TreeMap<>();
+        NavigableMap<Integer, Base> byShard = new TreeMap<>();
         found.cuts().stream().flatMap(cut -> Stream.ofNullable(cut.certified())).map(Cut.Certified::base)
                 .forEach(base -> byShard.put(base.shard(), base));
         return new NewestBases(found.archived().directory(), byShard);
     }
 
-    SortedSet<Integer> shardsWhere(Predicate<Base> wanted) {
+    NavigableSet<Integer> shardsWhere(Predicate<Base> wanted) {
         return byShard.values().stream().filter(wanted).map(Base::shard).collect(Collectors.toCollection(TreeSet::new));
     }
 }
