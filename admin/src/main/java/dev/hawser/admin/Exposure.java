@@ -56,7 +56,7 @@ public record Exposure(long index, Kind kind, int node, String subject) {
             case Change.SetArchive c -> Stream.of(new Exposure(index, Kind.ARCHIVE, 0, c.location().toString()));
             case Change.SetFrozen c ->
                 c.frozen() ? Stream.empty() : Stream.of(new Exposure(index, Kind.UNFREEZE, 0, c.tenant()));
-            case Change.SetRetention _,Change.ReleaseHold _,Change.DeleteTenant _ ->
+            case Change.SetRetention _,Change.ReleaseHold _,Change.DeleteTenant _,Change.ResumeExpiry _ ->
                 Stream.of(new Exposure(index, Kind.REMOVAL, 0, change.summary()));
             // These only keep events.
             case Change.PlaceHold _,Change.ClearRetention _ -> Stream.empty();

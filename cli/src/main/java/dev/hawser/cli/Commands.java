@@ -128,6 +128,7 @@ public final class Commands {
         routes.add(new Route("retention set", RetentionCommand.Setting.class));
         routes.add(new Route("retention list", RetentionCommand.Listing.class));
         routes.add(new Route("retention clear", RetentionCommand.Clear.class));
+        routes.add(new Route("retention resume", RetentionCommand.Resume.class));
         routes.add(new Route("hold add", HoldCommand.Add.class));
         routes.add(new Route("hold release", HoldCommand.Release.class));
         routes.add(new Route("hold list", HoldCommand.Listing.class));

@@ -201,6 +201,9 @@ public final class Directory implements Membership {
             } else if (entry.body() instanceof ControlEntry control && !control.history().equals(RecoveryRecord.NONE)) {
                 // Clients may know that a signer of the last certificate was removed, by an order that the recovery gave up.
                 stateMachine.heads.awaitCertificate(entry.index());
+                if (position.term() < control.history().firstBallot().term()) {
+                    stateMachine.rules.pauseExpiry();
+                }
             }
             baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());
             recordsAt = entry.body() instanceof EventBatch ? entry.index() : recordsAt;

@@ -303,6 +303,7 @@ final class DirectoryStateMachine {
                     case Change.SetQuota c -> accounted.setQuota(c.tenant(), c.bytesPerSecond());
                     case Change.SetFrozen c -> accounted.setFrozen(c.tenant(), c.frozen());
                     case Change.OfRules c -> ruled.apply(c, archiveAfter != null);
+                    case Change.ResumeExpiry _ -> ruled.resumeExpiry();
                     case Change.IssueCredential c -> accounted.issue(c.credential());
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
                     case Change.AddNode c -> placed.add(c.node(), authority, eras.keyFloor());

@@ -55,6 +55,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--recover", description = "Lose a majority of the disks or put all back, several times. Lost disks return, and clocks are wrong.")
     private boolean recover;
 
+    @Option(names = "--erase", description = "Erase, expire, hold and delete under faults, with wrong clocks and lying leaders. Then restore.")
+    private boolean erase;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -99,6 +102,9 @@ public final class Main implements Callable<Integer> {
         }
         if (archive) {
             return Simulation.runWithArchive(seed, tracer);
+        }
+        if (erase) {
+            return Simulation.runWithRemovals(seed, tracer);
         }
         if (recover) {
             return Simulation.runWithRecoveries(seed, tracer);

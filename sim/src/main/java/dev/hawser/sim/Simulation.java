@@ -19,6 +19,7 @@ import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.faults.Resizer;
 import dev.hawser.sim.hostile.Liar;
+import dev.hawser.sim.hostile.Remover;
 import dev.hawser.sim.hostile.Thief;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;
@@ -193,7 +194,7 @@ public final class Simulation {
             clients.addTenant();
             clients.addTenant();
             for (int restores = dice.among(1, 1, 2);; restores--) {
-                playWithArchive(world, operator, clients, archivist, faults);
+                playWithArchive(world, operator, clients, archivist, faults, () -> {});
                 if (restores == 0) {
                     return;
                 }
@@ -206,6 +207,31 @@ public final class Simulation {
                 Check.installAll(world);
                 world.machines().forEach(Machine::start);
             }
+        });
+    }
+
+    /** Removals race holds, wrong clocks, lying leaders and the usual faults. The cluster is then restored. */
+    public static Result runWithRemovals(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        World world = new World(dice, Shape.draw(dice).withTrueClocks(), tracer);
+        List<Fault> faults = anyFaults(dice);
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Clients clients = new Clients(world, operator);
+            Archivist archivist = new Archivist(world, operator);
+            Remover remover = new Remover(world, operator);
+            startWithArchive(world, operator, archivist);
+            clients.addTenant();
+            remover.start();
+            world.scheduler.run(dice.nextLong(4 * SECOND));
+            playWithArchive(world, operator, clients, archivist, faults, remover::stop);
+            remover.requireCarriedOut();
+            archivist.flushAll();
+            archivist.restore();
+            Check.installAll(world);
+            world.machines().forEach(Machine::start);
+            new Recovery(world, operator, () -> {}).run();
+            remover.requireCarriedOut();
         });
     }
 
@@ -231,7 +257,7 @@ public final class Simulation {
     }
 
     private static void playWithArchive(World world, Operator operator, Clients clients, Archivist archivist,
-            List<Fault> faults) {
+            List<Fault> faults, Runnable faultsEnd) {
         Dice dice = world.dice;
         Nemesis nemesis = new Nemesis(world, operator, clients, faults);
         world.watch(new NoFalseAlarms(world));
@@ -245,6 +271,7 @@ public final class Simulation {
         clients.stop();
         nemesis.stop();
         archivist.stop();
+        faultsEnd.run();
         new Recovery(world, operator, nemesis::vouchForIntactDisks).run();
         archivist.flushAll();
     }

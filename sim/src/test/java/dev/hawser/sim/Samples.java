@@ -190,7 +190,7 @@ public final class Samples {
                 new Request.Usage(key, "tenant-1", 1), new Reply.Usage(4, 3, 2, 1),
                 Passes.sign(new Request.Erase(key, "tenant-1", "s"), "cluster", 1),
                 new Reply.Erased("token", true, false),
-                new Change.DeleteTenant("tenant"), new Change.SetRetention("tenant", "p", 1),
+                new Change.DeleteTenant("tenant"), new Change.ResumeExpiry(), new Change.SetRetention("tenant", "p", 1),
                 new Change.ClearRetention("tenant", "p"),
                 new Change.PlaceHold("tenant", new Id128(1, 2), "p"), new Change.ReleaseHold("tenant", new Id128(1, 2)),
                 new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),

@@ -87,6 +87,14 @@ class SimulationTest {
                 timesReached(Landmark.REPLICA_DROPPED, "--recover", seed -> Simulation.runWithRecoveries(seed, null)));
     }
 
+    @Test
+    void onlyWhatIsOrderedIsRemovedAndItStaysHidden() {
+        LongAdder refusals = new LongAdder();
+        timesReached(Landmark.APPENDED, "--erase",
+                seed -> Simulation.runWithRemovals(seed, line -> refusals.add(line.contains(" gives HELD") ? 1 : 0)));
+        assertNotEquals(0, refusals.sum());
+    }
+
     /** Runs the first dozen seeds of a mode, which must pass. */
     private static long timesReached(Landmark landmark, String mode, LongFunction<Simulation.Result> run) {
         return LongStream.rangeClosed(1, 12).parallel().mapToObj(run).mapToLong(result -> {

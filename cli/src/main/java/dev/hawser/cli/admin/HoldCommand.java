@@ -42,7 +42,7 @@ public abstract class HoldCommand extends RuleCommand {
             awaitShards(admin, ordered.shards(),
                     shard -> shard.holdsAreBinding() && shard.holds().stream().anyMatch(hold -> hold.id().equals(id)),
                     deadline);
-            awaitArchive(admin, ordered.shards(), deadline, patience.seconds);
+            awaitArchive(admin, ordered.shards().shards(), deadline, patience.seconds);
             printRow(new Shown(tenant, prefix, true), "Tenant " + tenant + " has a hold on " + streams(prefix) + ".");
         }
     }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Deadline;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Change;
@@ -9,15 +10,28 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code retention set}, {@code retention clear} and {@code retention list}. */
+/** The commands under {@code retention}. */
 public abstract class RetentionCommand extends RuleCommand {
     record Shown(String tenant, String prefix, @Nullable Long maxAgeSeconds) {}
 
+    /** A command whose order may keep events longer, which a restore must then not undo. */
+    abstract static class Changing extends RetentionCommand {
+        @Mixin
+        private Patience patience = new Patience();
+
+        final void order(Admin admin, Change change) throws InterruptedException {
+            Deadline deadline = patience.deadline();
+            admin.awaitSpread(admin.order(List.of(change)));
+            awaitArchive(admin, List.of(), deadline, patience.seconds);
+        }
+    }
+
     /** {@code retention set}. */
     @Command(description = "Have a tenant's events expire, for good, once they are older than an age. Those that already are expire at once.")
-    public static final class Setting extends RetentionCommand {
+    public static final class Setting extends Changing {
         @Option(names = "--prefix", paramLabel = "TEXT", required = true, description = "The streams whose names begin with this; '' for all.")
         private String prefix = "";
 
@@ -43,7 +57,7 @@ public abstract class RetentionCommand extends RuleCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            admin.awaitSpread(admin.order(List.of(new Change.SetRetention(tenant, prefix, seconds()))));
+            order(admin, new Change.SetRetention(tenant, prefix, seconds()));
             printRow(new Shown(tenant, prefix, seconds()),
                     "Tenant " + tenant + "'s events expire after " + age(seconds()) + ", in " + streams(prefix) + ".");
         }
@@ -51,7 +65,7 @@ public abstract class RetentionCommand extends RuleCommand {
 
     /** {@code retention clear}. */
     @Command(description = "End the retention of exactly this prefix. What has expired does not come back.")
-    public static final class Clear extends RetentionCommand {
+    public static final class Clear extends Changing {
         @Option(names = "--prefix", paramLabel = "TEXT", description = "The prefix that it was set with (default: '').")
         private String prefix = "";
 
@@ -63,9 +77,21 @@ public abstract class RetentionCommand extends RuleCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            admin.awaitSpread(admin.order(List.of(new Change.ClearRetention(tenant, prefix))));
+            order(admin, new Change.ClearRetention(tenant, prefix));
             printRow(new Shown(tenant, prefix, null),
                     "Cleared tenant " + tenant + "'s retention of " + streams(prefix) + ".");
+        }
+    }
+
+    /** {@code retention resume}. */
+    @Command(description = "Let events expire again after a recovery of the directory. First repeat any hold or change of retention that it lost.")
+    public static final class Resume extends AdminCommand {
+        record Resumed(boolean paused) {}
+
+        @Override
+        protected void run(Admin admin) throws InterruptedException {
+            admin.awaitSpread(admin.order(List.of(new Change.ResumeExpiry())));
+            printRow(new Resumed(false), "Events expire as their retentions say.");
         }
     }
 

@@ -100,11 +100,11 @@ abstract class RuleCommand extends AdminCommand {
     }
 
     /** Waits until a restore would have the order too, if there is an archive. */
-    final void awaitArchive(Admin admin, ShardRange shards, Deadline deadline, int seconds)
+    final void awaitArchive(Admin admin, List<Integer> shards, Deadline deadline, int seconds)
             throws InterruptedException {
         ClusterStatus status = Waiting.outlast(deadline, admin::status);
         if (ArchiveSummary.of(status).location() != null) {
-            new Flush(admin, Stream.concat(Stream.of(Shards.DIRECTORY), shards.shards().stream()).toList())
+            new Flush(admin, Stream.concat(Stream.of(Shards.DIRECTORY), shards.stream()).toList())
                     .await(deadline, seconds, terminal());
         }
     }

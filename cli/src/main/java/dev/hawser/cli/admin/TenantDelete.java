@@ -40,7 +40,7 @@ public final class TenantDelete extends RuleCommand {
             admin.order(List.of(new Change.DeleteTenant(tenant)));
         }
         awaitShards(admin, ordered.shards(), RulesInForce::isDeleted, deadline);
-        awaitArchive(admin, ordered.shards(), deadline, patience.seconds);
+        awaitArchive(admin, ordered.shards().shards(), deadline, patience.seconds);
         printRow(new Deleted(tenant, true), "Deleted tenant " + tenant
                 + ". Its events are hidden; `hawser archive purge` removes their bytes.");
     }

@@ -71,6 +71,7 @@ class RuleCommandsTest {
         cluster.ok("retention set ageing --prefix log- --max-age 1s");
         assertEquals("90d      all streams\n1s       streams that begin with log-\n",
                 cluster.ok("retention list ageing").out());
+        cluster.ok("retention resume");
         cluster.await("the log expires", () -> !isKept("ageing", "log-1"));
         assertTrue(isKept("ageing", "invoice-1"));
         cluster.ok("retention clear ageing --prefix log-");

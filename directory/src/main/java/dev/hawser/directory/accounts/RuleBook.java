@@ -20,11 +20,14 @@ import java.util.function.Consumer;
 public final class RuleBook {
     public static final String NEEDS_ARCHIVE = "removing events needs an archive, and a folder will do;"
             + " name one with `hawser archive set`";
+    public static final String PAUSED = "nothing expires since the directory was recovered;"
+            + " repeat any hold or change of retention that was lost, then run `hawser retention resume`";
     /** Of one tenant's retentions, and of its holds. */
     static final int MOST_RULES = 1000;
     private static final long LONGEST_SECONDS = TimeUnit.DAYS.toSeconds(365_000);
 
     private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
+    private volatile boolean expiryIsPaused;
 
     /** Why a tenant cannot be deleted. */
     public static String held(String tenant) {
@@ -41,6 +44,15 @@ public final class RuleBook {
         return rules != null && rules.isDeleted();
     }
 
+    /** A recovery may have lost a hold or a longer retention, and what expired meanwhile could not be brought back. */
+    public void pauseExpiry() {
+        expiryIsPaused = all().stream().anyMatch(rules -> !rules.maxAges().isEmpty());
+    }
+
+    public boolean isExpiryPaused() {
+        return expiryIsPaused;
+    }
+
     /** In the order in which the tenants were first given rules. */
     public List<TenantRules> all() {
         return byTenant.values();
@@ -49,11 +61,13 @@ public final class RuleBook {
     /** Returns a writer of these as they are now, for a base. */
     public Consumer<WireWriter> capture() {
         List<TenantRules> all = byTenant.snapshot();
-        return out -> out.list(all, TenantRules::write);
+        boolean paused = expiryIsPaused;
+        return out -> out.list(all, TenantRules::write).bool(paused);
     }
 
     public void load(WireReader in) {
         in.list(Integer.MAX_VALUE, TenantRules::read).forEach(byTenant::put);
+        expiryIsPaused = in.bool();
     }
 
     /** The changes of one order, which nobody sees until {@link #commit()}. */
@@ -61,6 +75,7 @@ public final class RuleBook {
         private final Map<String, TenantRules> changed = new LinkedHashMap<>();
         private final Accounts.Edit accounts;
         private final String actor;
+        private boolean paused = expiryIsPaused;
 
         public Edit(Accounts.Edit accounts, String actor) {
             this.accounts = accounts;
@@ -110,8 +125,13 @@ public final class RuleBook {
                             List.copyOf(released)));
         }
 
+        public void resumeExpiry() {
+            paused = false;
+        }
+
         public void commit() {
             changed.values().forEach(byTenant::put);
+            expiryIsPaused = paused;
         }
     }
 

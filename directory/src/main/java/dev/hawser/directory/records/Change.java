@@ -70,6 +70,9 @@ public sealed interface Change {
     /** The hold may be one that only shards have, since a recovery of the directory can lose it. */
     record ReleaseHold(String tenant, Id128 id) implements OfRules {}
 
+    /** Lets events expire again, after a recovery of the directory has paused that. */
+    record ResumeExpiry() implements Change {}
+
     record IssueCredential(Credential credential) implements Change {}
 
     record RevokeCredential(long id) implements Change {}
@@ -171,6 +174,7 @@ public sealed interface Change {
             case ClearRetention c -> out.u8(52).string(c.tenant()).string(c.prefix());
             case PlaceHold c -> c.id().write(out.u8(53).string(c.tenant())).string(c.prefix());
             case ReleaseHold c -> c.id().write(out.u8(54).string(c.tenant()));
+            case ResumeExpiry _ -> out.u8(55);
             case IssueCredential c -> c.credential().write(out.u8(2));
             case RevokeCredential c -> out.u8(3).i64(c.id());
             case AddNode c -> c.node().write(out.u8(4));
@@ -224,6 +228,7 @@ public sealed interface Change {
             case 52 -> new ClearRetention(in.string(), in.string());
             case 53 -> new PlaceHold(in.string(), Id128.read(in), in.string());
             case 54 -> new ReleaseHold(in.string(), Id128.read(in));
+            case 55 -> new ResumeExpiry();
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -241,6 +246,7 @@ public sealed interface Change {
             case ClearRetention c -> "clear the retention of " + c.tenant() + "'s streams " + c.prefix() + "*";
             case PlaceHold c -> "hold " + c.tenant() + "'s streams " + c.prefix() + "*";
             case ReleaseHold c -> "release a hold of " + c.tenant();
+            case ResumeExpiry _ -> "resume expiry";
             case IssueCredential c -> "create credential " + c.credential().name();
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
             case AddNode c -> "add node " + c.node().id();

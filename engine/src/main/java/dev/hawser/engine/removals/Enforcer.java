@@ -1,6 +1,7 @@
 package dev.hawser.engine.removals;
 
 import dev.hawser.directory.Build;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.engine.loop.Loop;
@@ -66,6 +67,11 @@ public final class Enforcer {
     public void eachSecond() {
         if (loop.directory.level() < Build.FOURTH_LEVEL) {
             return;
+        }
+        if (loop.directory.rules().isExpiryPaused()) {
+            loop.alarm(RuleBook.PAUSED);
+        } else {
+            loop.mended(RuleBook.PAUSED);
         }
         listNewTenants();
         BitSet led = shards.led();

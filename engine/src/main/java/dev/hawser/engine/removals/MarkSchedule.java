@@ -3,7 +3,6 @@ package dev.hawser.engine.removals;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.TimeMark;
@@ -21,7 +20,10 @@ final class MarkSchedule {
     private static final long SHORTEST_MILLIS = 1000;
     /** A member refuses a mark that is behind its own clock, so one is dated ahead, and further after each failure. */
     private static final long MOST_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
-    private static final int MOST_ENTRIES_SEARCHED = 16;
+    private static final int ENTRIES_PER_SEARCH = 256;
+
+    /** How far the entries after the newest mark have been read. */
+    private record Search(long through, boolean endsAtEvents) {}
 
     private final Loop loop;
     private final long startedAt;
@@ -31,8 +33,9 @@ final class MarkSchedule {
     private long leadMillis = SHORTEST_MILLIS;
     /** The index of the newest mark when one was last due. */
     private long triedAfter = -1;
-    /** No event lies between the newest mark and this entry. */
-    private @Nullable LogPosition quietThrough;
+    private Search searched = new Search(0, false);
+    private boolean searching;
+    private long term;
 
     MarkSchedule(Loop loop) {
         this.loop = loop;
@@ -58,7 +61,7 @@ final class MarkSchedule {
                 ? TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt)
                 : nowMillis - times.newest().timeMillis();
         boolean isFirstWanted = times.marks().isEmpty() && intervalMillis < LONGEST_MILLIS;
-        if ((sinceMillis < intervalMillis && !isFirstWanted) || !mayHaveEventsAfter(shard, times.newest().through())) {
+        if ((sinceMillis < intervalMillis && !isFirstWanted) || !hasEventsAfter(shard, times.newest().through())) {
             return null;
         }
         leadMillis = triedAfter == times.lastIndex() ? Math.min(2 * leadMillis, MOST_LEAD_MILLIS) : SHORTEST_MILLIS;
@@ -67,20 +70,37 @@ final class MarkSchedule {
     }
 
     /** Otherwise marks, the expiries that they cause and the archiving of both would keep an idle shard busy for ever. */
-    private boolean mayHaveEventsAfter(HostedShard shard, long marked) {
-        if (shard.replica.log().committed().equals(quietThrough)) {
-            return false;
+    private boolean hasEventsAfter(HostedShard shard, long marked) {
+        if (term != shard.replica.term()) {
+            // A recovery may have replaced the log since.
+            term = shard.replica.term();
+            searched = new Search(0, false);
         }
-        boolean found = shard.committed() - marked > MOST_ENTRIES_SEARCHED;
-        try {
-            for (long index = shard.committed(); index > marked && !found; index--) {
-                Entry entry = loop.store.entry(shard.id, index);
-                found = entry == null || entry.body() instanceof EventsBody;
-            }
-        } catch (DamagedException unknown) {
-            found = true;
+        boolean found = searched.endsAtEvents && searched.through > marked;
+        long from = Math.max(marked, searched.through) + 1;
+        long to = Math.min(shard.committed(), from + ENTRIES_PER_SEARCH);
+        if (!found && from <= to && !searching) {
+            searching = true;
+            loop.offload(() -> search(shard.id, from, to), result -> {
+                searching = false;
+                searched = result;
+            });
         }
-        quietThrough = found ? null : shard.replica.log().committed();
         return found;
+    }
+
+    /** Away from the loop. An entry that has been trimmed, or is damaged, may have had events. */
+    private Search search(int shard, long from, long to) {
+        for (long index = from; index <= to; index++) {
+            try {
+                Entry entry = loop.store.entry(shard, index);
+                if (entry == null || entry.body() instanceof EventsBody) {
+                    return new Search(index, true);
+                }
+            } catch (DamagedException unknown) {
+                return new Search(index, true);
+            }
+        }
+        return new Search(to, false);
     }
 }

@@ -98,7 +98,7 @@ final class Objections {
     }
 
     private boolean hasExpired(Removal removal, TenantRules.@Nullable MaxAge maxAge) {
-        return maxAge != null && maxAge.orderedBy().equals(removal.orderedBy())
+        return maxAge != null && !directory.rules().isExpiryPaused() && maxAge.orderedBy().equals(removal.orderedBy())
                 && removal.through() <= rulings.times().committedBy(nowMillis - maxAge.millis());
     }
 }

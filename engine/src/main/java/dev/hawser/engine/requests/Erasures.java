@@ -13,6 +13,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -111,17 +112,22 @@ final class Erasures {
                 }
             };
             loop.platform.offloadLookup(() -> Pages.serve(shard, shards, lookup, history -> {
-                long version = history.head(shard.id, streamKey).version();
-                next.complete(() -> decide(version));
+                Store.Head head = history.head(shard.id, streamKey);
+                Store.Slot removal = head.version() == Removal.ERASED_VERSION
+                        ? history.slot(shard.id, head.index())
+                        : null;
+                next.complete(() -> decide(head.version(), removal));
                 return null;
             }));
         }
 
-        private void decide(long version) {
+        private void decide(long version, Store.@Nullable Slot removal) {
             if (!shard.isAnswering() || !shard.row.leadsIn(term)) {
                 end(shard.refusal());
             } else if (version == Removal.ERASED_VERSION) {
-                end(new Reply.Erased(proposer.token(shard.replica.log().committed(), tenantId), false, true));
+                end(removal == null
+                        ? shard.refusal()
+                        : new Reply.Erased(proposer.token(removal.position(), tenantId), false, true));
             } else {
                 approvals.propose(shard,
                         Removal.ofStream(tenantId, request.tenant(), request.stream(),

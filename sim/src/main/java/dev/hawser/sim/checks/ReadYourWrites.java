@@ -71,7 +71,8 @@ final class ReadYourWrites extends Check {
         require(page.head() >= least, () -> call + " sees version " + page.head() + ", and must see " + least);
         require(page.head() <= stream.size(), () -> call + " sees uncommitted version " + page.head());
 
-        List<StoredEvent> seen = stream.subList(0, (int) page.head());
+        // RemovedIsHidden judges what a page says has been removed.
+        List<StoredEvent> seen = stream.subList((int) Math.max(0, page.firstKept() - 1), (int) page.head());
         if (read.id() != null) {
             List<StoredEvent> found = seen.stream().filter(event -> event.event().id().equals(read.id())).toList();
             // The head is read after the id is sought.
@@ -152,7 +153,10 @@ final class ReadYourWrites extends Check {
                 () -> call + " ends at " + page.through() + ", before a committed append");
         List<StoredEvent> expected = LongStream.range(feed.after(), page.through()).boxed()
                 .flatMap(before -> log.get(before.intValue()).entry.events().stream())
-                .filter(event -> isOf(feed, event)).toList();
+                .filter(event -> isOf(feed, event))
+                .filter(event -> page.gaps().isEmpty() || page.events().contains(event)
+                        || !RemovedIsHidden.isInGap(history, page, event))
+                .toList();
         require(feed.token() == null || isCommitted(feed.token()), () -> call + " is served without its token's entry");
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
         for (int i = 0; i < expected.size(); i++) {

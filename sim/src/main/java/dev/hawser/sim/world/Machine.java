@@ -52,6 +52,7 @@ public final class Machine {
     /** Whether the bundle shows that the disk is from before an earlier start. */
     boolean knownCopy;
     long clockErrorMillis;
+    private boolean hadWrongClock;
 
     private final World world;
     private final String name;
@@ -155,6 +156,11 @@ public final class Machine {
     public void setClockError(long millis) {
         world.trace(() -> this + "'s clock is off by " + millis + " ms");
         clockErrorMillis = millis;
+        hadWrongClock |= millis != 0;
+    }
+
+    public boolean hadWrongClock() {
+        return hadWrongClock || world.shape.skewed();
     }
 
     /** Puts back the bundle as it was founded, with an empty disk. */

@@ -48,6 +48,11 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
                 guardedLinks, rate);
     }
 
+    public Shape withTrueClocks() {
+        return new Shape(nodes, replicas, shards, linkNanos, syncNanos, roomFrames, repairGraceMillis, false, busy,
+                guardedLinks, leaderRate);
+    }
+
     Settings settings(int node) {
         long failure = Settings.DEFAULT_FAILURE_MILLIS;
         return new Settings(node, failure, repairGraceMillis, 3 << 20,

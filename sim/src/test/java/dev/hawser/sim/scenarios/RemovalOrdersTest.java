@@ -18,12 +18,16 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -102,6 +106,47 @@ class RemovalOrdersTest {
             s.run(30 * SECOND);
             int rulings = r.committed(Ruling.class).size();
             s.never(60 * SECOND, "an idle shard rules", () -> r.committed(Ruling.class).size() > rulings);
+        });
+    }
+
+    @Test
+    void aRetentionFindsTheAgeOfEventsFromBeforeItWasSet() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            Removing r = new Removing(s);
+            long old = s.committed(s.a);
+            s.within(3700 * SECOND, "the time is marked", () -> s.committed(s.a) > old);
+            s.run(40 * SECOND);
+            s.commit();
+            new Archivist(s.world, s.operator).setArchive();
+            s.run(SECOND);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 30)));
+            s.run(5 * SECOND);
+            assertEquals(2, s.read(s.b, null).firstKept());
+        });
+    }
+
+    @Test
+    void aRecoveryOfTheDirectoryPausesExpiryUntilItIsResumed() {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 4)));
+            s.run(SECOND);
+            s.nodes.forEach(Machine::kill);
+            s.run(10 * SECOND);
+            List<Machine> members = s.world.history.configuration(Shards.DIRECTORY).voters().stream()
+                    .sorted(Comparator.comparing(node -> s.world.history.directory().hosts(0, node)))
+                    .map(s.world::machine).toList();
+            members.subList(0, 3).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(Shards.DIRECTORY);
+            s.recover();
+            s.run(20 * SECOND);
+            assertEquals(List.of(), r.committed(Removal.class));
+            assertTrue(s.report(s.a).alarms().contains(RuleBook.PAUSED));
+            assertNull(r.order(new Change.ResumeExpiry()));
+            s.until("the event expires", () -> !r.committed(Removal.class).isEmpty());
+            Archiving.restart(s, members);
+            assertFalse(s.world.history.directory().rules().isExpiryPaused());
         });
     }
 
