@@ -55,7 +55,7 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--recover", description = "Lose a majority of the disks or put all back, several times. Lost disks return, and clocks are wrong.")
     private boolean recover;
 
-    @Option(names = "--erase", description = "Erase, expire, hold and delete under faults, with wrong clocks and lying leaders. Then restore.")
+    @Option(names = "--erase", description = "Erase, expire, hold, delete and purge under faults, with wrong clocks and lying leaders. Then restore.")
     private boolean erase;
 
     private final Liar.Tally lies = new Liar.Tally();

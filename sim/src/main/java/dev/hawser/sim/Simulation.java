@@ -16,6 +16,7 @@ import dev.hawser.sim.faults.Disasters;
 import dev.hawser.sim.faults.Fault;
 import dev.hawser.sim.faults.Nemesis;
 import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.faults.Purger;
 import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.faults.Resizer;
 import dev.hawser.sim.hostile.Liar;
@@ -210,7 +211,7 @@ public final class Simulation {
         });
     }
 
-    /** Removals race holds, wrong clocks, lying leaders and the usual faults. The cluster is then restored. */
+    /** Removals and purges race holds, wrong clocks, lying leaders and the usual faults. The cluster is then restored. */
     public static Result runWithRemovals(long seed, @Nullable Consumer<String> tracer) {
         Dice dice = new Dice(seed);
         World world = new World(dice, Shape.draw(dice).withTrueClocks(), tracer);
@@ -224,14 +225,24 @@ public final class Simulation {
             clients.addTenant();
             remover.start();
             world.scheduler.run(dice.nextLong(4 * SECOND));
-            playWithArchive(world, operator, clients, archivist, faults, remover::stop);
+            Purger purger = new Purger(world);
+            if (!dice.oneIn(4)) {
+                purger.start();
+                world.scheduler.run(dice.nextLong(8 * SECOND));
+            }
+            playWithArchive(world, operator, clients, archivist, faults, () -> {
+                remover.stop();
+                purger.stop();
+            });
             remover.requireCarriedOut();
+            purger.requireGone();
             archivist.flushAll();
             archivist.restore();
             Check.installAll(world);
             world.machines().forEach(Machine::start);
             new Recovery(world, operator, () -> {}).run();
             remover.requireCarriedOut();
+            purger.requireGone();
         });
     }
 

@@ -22,11 +22,13 @@ import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.faults.Purger;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -122,7 +124,8 @@ public final class Remover {
         Request.Append append = !account.sent.isEmpty() && dice.oneIn(4)
                 ? dice.pick(account.sent)
                 : new Request.Append(account.writer, account.tenant, stream, Request.Append.ANY_VERSION,
-                        List.of(Event.binary("m" + ++events, "", new byte[dice.nextInt(400)])));
+                        List.of(Event.binary(Purger.marker(++events), "",
+                                Purger.marker(events).repeat(dice.nextInt(30)).getBytes(StandardCharsets.UTF_8))));
         account.sent.add(append);
         send(account, append);
     }

@@ -18,10 +18,12 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
@@ -147,6 +149,29 @@ class RemovalOrdersTest {
             s.until("the event expires", () -> !r.committed(Removal.class).isEmpty());
             Archiving.restart(s, members);
             assertFalse(s.world.history.directory().rules().isExpiryPaused());
+        });
+    }
+
+    @Test
+    void anAppendThatWaitedWhileItsTenantWasDeletedIsNotWritten() {
+        Removing.play((s, r) -> {
+            s.assume(!s.a.boot().leads(Shards.DIRECTORY));
+            Stage.Dam removal = s.dam((_, _, message) -> message instanceof Message.Append append
+                    && append.batches().stream().anyMatch(batch -> batch.first().body() instanceof RulingEntry));
+            Stage.Dam acks = s.dam((_, to, message) -> to == s.a.node
+                    && (message instanceof Message.BlockAck || message instanceof Message.Ack));
+            Request.Append first = s.newAppend();
+            long before = s.last(s.a).index();
+            s.send(s.a, first);
+            s.until("the first is proposed", () -> s.last(s.a).index() == before + 1);
+            Call waiting = s.send(s.a, new Request.Append(s.key, TENANT, STREAM, Request.Append.ANY_VERSION,
+                    List.of(first.events().getFirst(), s.newAppend().events().getFirst())));
+            assertNull(r.order(new Change.DeleteTenant(TENANT)));
+            var _ = s.a.boot().engine().rulesInForce(0, r.tenant());
+            s.assume(s.world.scheduler.runUntil(() -> s.last(s.a).index() == before + 2, SECOND / 2));
+            acks.release();
+            assertRefused(s.await(waiting), ErrorCode.ERASED);
+            removal.release();
         });
     }
 
