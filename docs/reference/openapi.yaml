@@ -129,6 +129,20 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/StreamList'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/streams/{stream}:
+    delete:
+      operationId: eraseStream
+      summary: Erase a stream for good. Takes a key that may erase.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+      responses:
+        '200':
+          description: Committed. The events are hidden, and the next purge removes their bytes.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Erased'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams/{stream}/receipt:
     get:
       operationId: receipt
@@ -681,6 +695,7 @@ components:
         events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
         next: {type: [integer, 'null'], format: int64}
         head: {$ref: '#/components/schemas/Version'}
+        first_kept: {$ref: '#/components/schemas/Version'}
         token: {type: string}
         served_by: {type: integer}
     StreamList:
@@ -698,6 +713,21 @@ components:
         events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
         cursor: {type: string}
         more: {type: boolean}
+        gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}, description: Absent unless removed events were passed over.}
+    Gap:
+      type: object
+      required: [tenant, stream, reason]
+      properties:
+        tenant: {type: string}
+        stream: {type: [string, 'null'], description: Null if it may cover several.}
+        reason: {type: string, x-extensible-enum: [expired, erased, deleted]}
+    Erased:
+      type: object
+      required: [token, had_events, duplicate]
+      properties:
+        token: {type: string}
+        had_events: {type: boolean, description: 'False if the stream was empty, or erased already.'}
+        duplicate: {type: boolean, description: Whether the stream was erased already.}
     SavePosition:
       type: object
       required: [cursor]
@@ -734,6 +764,7 @@ components:
       required: [events, ticket, fenced, shards, trouble]
       properties:
         events: {type: array, items: {$ref: '#/components/schemas/StoredEvent'}}
+        gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}, description: Absent unless removed events were passed over.}
         ticket: {type: string, description: Send it once these events are handled.}
         fenced: {type: boolean, description: Whether the batch before was not saved.}
         shards: {type: array, items: {type: integer}}
@@ -819,6 +850,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/Name'}
         version: {$ref: '#/components/schemas/Version'}
+        erased: {type: boolean, description: 'Present only for an erased stream, whose version is 0.'}
     Usage:
       type: object
       required: [events_appended, bytes_appended, events_stored, bytes_stored]
@@ -856,9 +888,10 @@ components:
           x-extensible-enum:
             [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
              id_conflict, frozen, refused, lost_in_restore, skipped, too_large, not_created, overloaded, unavailable, behind,
-             disk_full, outcome_unknown]
+             disk_full, outcome_unknown, erased, held]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
         conflicts: {type: array, items: {$ref: '#/components/schemas/Conflict'}, description: Every failed check of an atomic append.}
+        first_kept: {$ref: '#/components/schemas/Version'}
         served_by: {type: integer, description: 'The node that found no event with that id.'}
         line: {type: integer, description: The line at which an import stopped.}

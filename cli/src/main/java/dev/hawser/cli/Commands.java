@@ -12,6 +12,7 @@ import dev.hawser.cli.admin.ClusterUpgrade;
 import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
 import dev.hawser.cli.admin.CredentialRevoke;
+import dev.hawser.cli.admin.ErasureList;
 import dev.hawser.cli.admin.HoldCommand;
 import dev.hawser.cli.admin.KeysEnrol;
 import dev.hawser.cli.admin.KeysRevoke;
@@ -29,6 +30,7 @@ import dev.hawser.cli.admin.RetentionCommand;
 import dev.hawser.cli.admin.ShardsMove;
 import dev.hawser.cli.admin.ShardsRebalance;
 import dev.hawser.cli.admin.StatusCommand;
+import dev.hawser.cli.admin.StreamErase;
 import dev.hawser.cli.admin.TenantCreate;
 import dev.hawser.cli.admin.TenantDelete;
 import dev.hawser.cli.admin.TenantFreeze;
@@ -77,11 +79,12 @@ public final class Commands {
             Map.entry("cluster",
                     "Run a cluster on this machine, prepare one for real machines, place its leaders, restore it, or finish an upgrade."),
             Map.entry("node", "Run a node, or change the cluster's membership."),
-            Map.entry("stream", "Look at a tenant's streams."),
+            Map.entry("stream", "List a tenant's streams, or erase one."),
             Map.entry("position", "List, reset or delete a tenant's named positions and groups."),
             Map.entry("tenant", "Manage tenants."),
             Map.entry("retention", "Have a tenant's old events expire."),
             Map.entry("hold", "Stop every removal of a tenant's events."),
+            Map.entry("erasure", "See what has been removed, and whether it is gone."),
             Map.entry("credential", "Manage credentials."),
             Map.entry("keys", "Rotate or revoke keys, or recover from their theft."),
             Map.entry("trust", "Hand out what services, HTTPS callers and auditors need to trust the cluster."),
@@ -112,6 +115,7 @@ public final class Commands {
         routes.add(new Route("read", ReadCommand.class));
         routes.add(new Route("import", ImportCommand.class));
         routes.add(new Route("stream list", StreamListCommand.class));
+        routes.add(new Route("stream erase", StreamErase.class));
         routes.add(new Route("position list", PositionCommand.Listing.class));
         routes.add(new Route("position reset", PositionCommand.Reset.class));
         routes.add(new Route("position delete", PositionCommand.Delete.class));
@@ -132,6 +136,7 @@ public final class Commands {
         routes.add(new Route("hold add", HoldCommand.Add.class));
         routes.add(new Route("hold release", HoldCommand.Release.class));
         routes.add(new Route("hold list", HoldCommand.Listing.class));
+        routes.add(new Route("erasure list", ErasureList.class));
         routes.add(new Route("credential create", CredentialCreate.class));
         routes.add(new Route("credential revoke", CredentialRevoke.class));
         routes.add(new Route("credential list", CredentialList.class));

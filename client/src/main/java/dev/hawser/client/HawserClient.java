@@ -161,6 +161,15 @@ public final class HawserClient implements AutoCloseable {
         return ask(new Request.Batch(key, tenant, appends), Reply.Batch.class);
     }
 
+    /** Erases a stream for good. It takes a credential that may erase, and is safe to repeat. */
+    public Reply.Erased erase(String tenant, String stream) {
+        return await(() -> eraseAsync(tenant, stream), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    public CompletableFuture<Reply.Erased> eraseAsync(String tenant, String stream) {
+        return ask(new Request.Erase(key, tenant, stream), Reply.Erased.class);
+    }
+
     /** Reads one page of a stream from any replica. {@link ReadOptions#after} gives the next. */
     public Reply.Page read(String tenant, String stream, ReadOptions options) {
         return await(() -> readAsync(tenant, stream, options), ErrorCode.UNAVAILABLE);

@@ -41,6 +41,14 @@ public record AuthoritySecrets(Path profile) {
         }
     }
 
+    boolean areAtHand() {
+        try {
+            return !read().isEmpty();
+        } catch (CliException | UncheckedIOException notAtHand) {
+            return false;
+        }
+    }
+
     private List<Authority> read(Profile loaded) throws IOException {
         if (!loaded.authorities().isEmpty()) {
             return loaded.authorities().stream().map(Authority::of).toList();

@@ -24,6 +24,9 @@ final class EventLookup {
 
     private static long version(History history, int shard, Tenant tenant, String stream, String id) {
         Id128 streamKey = UnsequencedAppend.streamKey(tenant.id(), stream);
+        if (new Removed(history, shard, history.rulings(shard)).refusal(tenant.id(), stream) != null) {
+            return Request.Read.PAST_THE_END;
+        }
         Id128 eventKey = UnsequencedAppend.eventKey(streamKey, id);
         long index = history.findEvent(shard, streamKey, eventKey, id.getBytes(StandardCharsets.UTF_8));
         if (index == 0) {

@@ -29,6 +29,7 @@ final class Reads {
 
     private final ShardSet set;
     private final Loop loop;
+    private final RemovedUsage removedUsage = new RemovedUsage();
 
     Reads(ShardSet set) {
         this.set = set;
@@ -157,9 +158,14 @@ final class Reads {
     void usage(HostedShard shard, PendingRead pending, Tenant tenant) {
         loop.post(
                 () -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> inTurn(shard, pending, history -> {
+                    if (history.rulings(shard.id).isDeleted(tenant.id())) {
+                        return Removed.TENANT_DELETED;
+                    }
+                    Usage removed = removedUsage.of(history, shard, tenant.id());
                     Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
-                    // No event is ever removed, so all that was appended is stored.
-                    return new Reply.Usage(usage.events(), usage.bytes(), usage.events(), usage.bytes());
+                    return new Reply.Usage(usage.events(), usage.bytes(),
+                            Math.max(0, usage.events() - removed.events()),
+                            Math.max(0, usage.bytes() - removed.bytes()));
                 }), shard::refusal));
     }
 

@@ -64,6 +64,7 @@ final class HttpApi {
                 .add("POST", TENANT + "/batch", timed(slow, several::batch))
                 .add("POST", TENANT + "/appends", timed(slow, several::atomic))
                 .add("GET", STREAM + "/receipt", timed(slow, streams::receipt))
+                .add("DELETE", STREAM, streams::erase)
                 .add("GET", TENANT + "/streams", timed(slow, streams::list))
                 .add("POST", "/v1/import", new ImportEndpoint(backend))
                 .add("GET", STREAM + "/feed",

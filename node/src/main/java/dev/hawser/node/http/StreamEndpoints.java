@@ -6,6 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
+import dev.hawser.client.Passes;
 import dev.hawser.client.StreamList;
 import dev.hawser.client.feed.ReadAhead;
 import java.io.IOException;
@@ -37,6 +38,19 @@ final class StreamEndpoints {
         return backend.write(append, !body.firstIdIsNew())
                 .thenApplyAsync(written -> written.respond(Reply.Appended.class, done -> appended(body.told(done))),
                         call.loop());
+    }
+
+    CompletableFuture<Response> erase(HttpCall call) {
+        String key = call.key();
+        call.target().allow();
+        Request.Erase erase = new Request.Erase(key, call.tenant(), call.name("stream name", 4));
+        return backend.write(Passes.sign(erase, backend.cluster(), System.currentTimeMillis()), false)
+                .thenApplyAsync(written -> written.respond(Reply.Erased.class,
+                        done -> Response.json(200, JsonWriting.object(192, json -> {
+                            json.writeStringField("token", done.token());
+                            json.writeBooleanField("had_events", done.hadEvents());
+                            json.writeBooleanField("duplicate", done.duplicate());
+                        }))), call.loop());
     }
 
     CompletableFuture<Response> read(HttpCall call) {

@@ -1,5 +1,6 @@
 package dev.hawser.node.operations;
 
+import dev.hawser.admin.ErasurePage;
 import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
@@ -82,6 +83,7 @@ public final class ProofOperations {
                 ProofCalls.END, proofs::end)
                 .forEach((name, operation) -> operations.registerBlocking(name,
                         operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
+        operations.registerForAdmins(ErasurePage.OPERATION, operations.onceCurrent(new ErasureListing(engine)));
         operations.registerForNodes(ProofCalls.ATTEST, proofs::attest);
     }
 
@@ -229,7 +231,7 @@ public final class ProofOperations {
         })));
     }
 
-    private static <T> T await(CompletableFuture<T> read) {
+    static <T> T await(CompletableFuture<T> read) {
         try {
             return read.join();
         } catch (CompletionException e) {
@@ -265,7 +267,7 @@ public final class ProofOperations {
         return fromMajority(shard, engine.freshCommit(shard));
     }
 
-    private static <T> T fromMajority(int shard, Future<T> asked) throws InterruptedException {
+    static <T> T fromMajority(int shard, Future<T> asked) throws InterruptedException {
         try {
             return asked.get(CHECKPOINT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException e) {
