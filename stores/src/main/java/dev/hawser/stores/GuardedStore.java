@@ -145,6 +145,12 @@ final class GuardedStore implements ObjectStore {
         return call("list", 0, () -> store.list(folder, after));
     }
 
+    @Override
+    public List<List<Item>> listEach(List<String> folders) {
+        return callAll(
+                folders.stream().map(folder -> new Request<>("list", 0, () -> store.listAll(folder, ""))).toList());
+    }
+
     /** Each read waits for all that it asks for, so a trickle is late too. */
     private final class Download extends InputStream {
         private final String verb;

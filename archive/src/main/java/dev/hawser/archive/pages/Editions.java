@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Follows pages of bodies to where a purge has put them. It asks the store for an {@link Edition} only once it has missed an object. */
 public record Editions(PageReader pages) {
@@ -70,20 +71,19 @@ public record Editions(PageReader pages) {
 
     /** Of the objects that have any. */
     private Map<ObjectId, List<ObjectId>> list(List<PageRef> originals) {
-        Map<ObjectId, List<ObjectId>> listed = new LinkedHashMap<>();
-        originals.forEach(page -> listed.computeIfAbsent(page.object(), pages.source()::editions));
-        listed.keySet().forEach(object -> pages.cache().remove(new Known(pages.shard(), object)));
-        listed.values().removeIf(List::isEmpty);
-        return listed;
+        List<ObjectId> objects = originals.stream().map(PageRef::object).distinct().toList();
+        objects.forEach(object -> pages.cache().remove(new Known(pages.shard(), object)));
+        return pages.source().editions(objects).stream()
+                .collect(Collectors.groupingBy(ObjectId::original, LinkedHashMap::new, Collectors.toList()));
     }
 
     private List<PageRef> find(List<PageRef> originals, Map<ObjectId, List<ObjectId>> listed, int tries) {
         Map<ObjectId, Edition> found = new HashMap<>();
-        listed.forEach((object, ids) -> {
-            Edition edition = Edition.read(pages.shard(), pages.source(), ids.get(tries % ids.size()));
-            pages.cache().put(new Known(pages.shard(), object), edition, edition.heapBytes());
-            found.put(object, edition);
-        });
+        for (Edition edition : Edition.read(pages.shard(), pages.source(),
+                listed.values().stream().map(ids -> ids.get(tries % ids.size())).toList())) {
+            pages.cache().put(new Known(pages.shard(), edition.id().original()), edition, edition.heapBytes());
+            found.put(edition.id().original(), edition);
+        }
         return originals.stream()
                 .map(page -> found.containsKey(page.object())
                         ? found.get(page.object()).standingFor(pages.shard(), page)

@@ -11,8 +11,10 @@ import dev.hawser.wire.WireReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,11 +53,20 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
     }
 
     @Override
+    public List<ObjectId> editions(List<ObjectId> originals) {
+        Iterator<List<ObjectStore.Item>> listed = store.listEach(originals.stream().map(this::editionsFolder).toList())
+                .iterator();
+        List<ObjectId> editions = new ArrayList<>();
+        for (ObjectId original : originals) {
+            listed.next().reversed().stream().map(item -> item.name().substring(editionsFolder(original).length()))
+                    .filter(name -> name.matches("[0-7][0-9a-f]{15}"))
+                    .forEach(name -> editions.add(original.inEdition(HexFormat.fromHexDigitsToLong(name))));
+        }
+        return editions;
+    }
+
     public List<ObjectId> editions(ObjectId original) {
-        String folder = editionsFolder(original);
-        return store.stream(folder, "").map(item -> item.name().substring(folder.length()))
-                .filter(name -> name.matches("[0-7][0-9a-f]{15}"))
-                .map(name -> original.inEdition(HexFormat.fromHexDigitsToLong(name))).toList().reversed();
+        return editions(List.of(original));
     }
 
     /** The original that has this name, if it is the name of one. */

@@ -10,8 +10,8 @@ public interface Source {
     /** Those bytes, or fewer if the object ends first. */
     byte[] read(ObjectId object, int offset, int length);
 
-    /** The {@link Edition}s of an object that the store lists, the newest first. */
-    default List<ObjectId> editions(ObjectId original) {
+    /** The {@link Edition}s of these objects that the store lists, each one's newest first. */
+    default List<ObjectId> editions(List<ObjectId> originals) {
         return List.of();
     }
 

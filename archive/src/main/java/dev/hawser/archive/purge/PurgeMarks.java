@@ -8,17 +8,20 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How far purges say that they have come in a shard. It is only the store's word, so it may spare work or refuse it, and never lets anything go. */
 public final class PurgeMarks {
     private static final String BEGUN = "begun/";
     private static final String DONE = "done/";
+    private static final int MOST_BYTES = 256 << 20;
     private static final Pattern NAME = Pattern.compile(".*/([0-3][0-9a-f]{15})-([0-9a-f]{64})");
 
     private PurgeMarks() {}
@@ -58,22 +61,34 @@ public final class PurgeMarks {
     }
 
     static void begin(ShardObjects objects, Base swept) {
-        put(objects, name(BEGUN, swept));
+        put(objects, name(BEGUN, swept), List.of());
     }
 
-    static void finish(ShardObjects objects, Base swept) {
-        put(objects, name(DONE, swept));
+    static void finish(ShardObjects objects, Base swept, List<String> replaced) {
+        put(objects, name(DONE, swept), replaced);
+    }
+
+    /** The names of the originals that finished purges have replaced. One that is there again has been put back from a copy. */
+    static Set<String> replaced(ShardObjects objects) {
+        return done(objects)
+                .flatMap(mark -> new String(objects.store().get(mark.name(), 0, Math.clamp(mark.size(), 0, MOST_BYTES)),
+                        StandardCharsets.US_ASCII).lines())
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<ObjectStore.Item> done(ShardObjects objects) {
+        return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + DONE, "");
     }
 
     /** Whether a purge ended under that very base, and not under one of a history that has been given up. */
     static Predicate<Base> finished(ShardObjects objects) {
-        Set<String> names = objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + DONE, "")
+        Set<String> names = done(objects)
                 .map(ObjectStore.Item::name).collect(Collectors.toSet());
         return base -> base.isSwept() && names.contains(name(DONE, base));
     }
 
-    private static void put(ShardObjects objects, String name) {
-        byte[] bytes = name.getBytes(StandardCharsets.US_ASCII);
+    private static void put(ShardObjects objects, String name, List<String> lines) {
+        byte[] bytes = (String.join("\n", lines) + "\n").getBytes(StandardCharsets.US_ASCII);
         objects.put(name, bytes, bytes.length);
     }
 

@@ -51,7 +51,7 @@ final class PurgePlan {
     private final Map<Id128, Reach> reaches = new HashMap<>();
     private @Nullable Base swept;
 
-    /** @param isUnsettled whether the store has several forms of an object */
+    /** @param isUnsettled whether an object needs purging whatever the newer removals cover */
     PurgePlan(ShardObjects objects, PageReader heads, Base newest, Predicate<ObjectId> isUnsettled) {
         this.objects = objects;
         this.heads = heads;

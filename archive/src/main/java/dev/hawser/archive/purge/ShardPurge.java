@@ -12,17 +12,17 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,36 +73,33 @@ public final class ShardPurge {
         }
         PurgeMarks.requireNotOvertaken(objects, newest.sweptThrough());
         Map<String, List<Shredder.Copy>> copies = list();
-        Map<String, Long> editions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
-                .map(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1))
-                .collect(Collectors.groupingBy(folder -> folder, Collectors.counting()));
         PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
-        PurgePlan plan = new PurgePlan(objects, heads, newest,
-                object -> editions.getOrDefault(objects.editionsFolder(object),
-                        0L) > (copies.containsKey(objects.name(object)) ? 0 : 1));
+        PurgePlan plan = new PurgePlan(objects, heads, newest, unsettled(copies.keySet()));
         Base swept = plan.swept();
         List<String> strays = listed.values().stream().map(List::getFirst)
-                .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy))
-                .map(Shredder.Copy::name).sorted().toList();
+                .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy)).map(Shredder.Copy::name)
+                .sorted().toList();
         boolean keepsStrays = !dropsOtherHistories && strays.stream().anyMatch(this::isCertified);
 
         Stream.concat(swept.kept().stream(), newest.kept().stream()).distinct().forEach(objects::page);
         PurgeMarks.begin(objects, swept);
-        // First, since no restore can then start from a base that lacks the removals.
-        Set<String> gone = new HashSet<>(delete(plan.oldHeads, copies));
-        gone.addAll(delete(keepsStrays ? List.of() : strays, copies));
-        int deleted = gone.size();
-        Coverage removals = new ArchivedRemovals(swept, heads);
+        // The heads go first, since no restore can then start from a base that lacks the removals.
+        List<String> deleted = delete(
+                Stream.concat(plan.oldHeads.stream(), keepsStrays ? Stream.empty() : strays.stream()).toList(), copies);
+        List<String> settled = new ArrayList<>();
+        List<String> rewritten = new ArrayList<>();
         String damage = null;
         for (PurgePlan.Target target : plan.targets) {
             try {
                 ObjectPurge purge = new ObjectPurge(objects, shredder,
-                        new VolumeContents(objects, objects.base(target.base()), target.first(), verifies), removals,
-                        swept.end().index());
+                        new VolumeContents(objects, objects.base(target.base()), target.first(), verifies),
+                        new ArchivedRemovals(swept, heads), swept.end().index());
                 for (ObjectId original : target.originals()) {
-                    if (purge.run(original, copies.getOrDefault(objects.name(original), List.of()))) {
-                        gone.add(objects.name(original));
+                    String name = objects.name(original);
+                    if (purge.run(original, copies.getOrDefault(name, List.of()))) {
+                        rewritten.add(name);
                     }
+                    settled.add(name);
                 }
             } catch (StoreException failure) {
                 if (!failure.isDamage()) {
@@ -111,12 +108,26 @@ public final class ShardPurge {
                 damage = damage == null ? failure.getMessage() : damage;
             }
         }
-        requireGone(gone);
+        Set<String> left = list().keySet();
+        requireGone(Stream.concat(deleted.stream(), rewritten.stream()), left);
         PurgeMarks.requireNotOvertaken(objects, swept.end().index());
         if (!keepsStrays && damage == null) {
-            PurgeMarks.finish(objects, swept);
+            PurgeMarks.finish(objects, swept, settled.stream().filter(name -> !left.contains(name)).toList());
         }
-        return new Outcome(gone.size() - deleted, deleted, keepsStrays, damage);
+        return new Outcome(rewritten.size(), deleted.size(), keepsStrays, damage);
+    }
+
+    /** Takes an object of which the store has several forms, or an original that was deleted before. */
+    private Predicate<ObjectId> unsettled(Set<String> present) {
+        Map<String, Long> editions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
+                .collect(Collectors.groupingBy(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1),
+                        Collectors.counting()));
+        Set<String> replaced = PurgeMarks.replaced(objects);
+        return object -> {
+            long count = editions.getOrDefault(objects.editionsFolder(object), 0L);
+            return count > 1 || (present.contains(objects.name(object))
+                    && (count > 0 || replaced.contains(objects.name(object))));
+        };
     }
 
     /** Returns those that were there. */
@@ -126,8 +137,8 @@ public final class ShardPurge {
         return present;
     }
 
-    private void requireGone(Set<String> names) {
-        list().keySet().stream().filter(names::contains).findFirst().ifPresent(name -> {
+    private static void requireGone(Stream<String> names, Set<String> left) {
+        names.filter(left::contains).findFirst().ifPresent(name -> {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive still lists " + name + ", which was deleted");
         });

@@ -99,6 +99,18 @@ final class TenantReader implements VolumeReader {
     void expect(List<VersionRow> entries) {
         entries.forEach(entry -> expected.put(entry.index(), Objects.requireNonNull(entry.page())));
         hold(entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
+        prefetchChain(entries.stream()
+                .filter(entry -> held.containsKey(entry.page()) && held.get(entry.page()).edition != null)
+                .map(VersionRow::index).toList());
+    }
+
+    /** Only the chain proves an entry in a page that a purge has changed. */
+    private void prefetchChain(List<Long> indexes) {
+        if (!indexes.isEmpty()) {
+            pages.prefetch(Tables.rows(tables.pages(), indexes.stream()
+                    .map(index -> new Tables.Range(tables.of(index), Keys.chain(index), Keys.chain(index))).toList())
+                    .stream().map(found -> found.getFirst().page()).distinct().toList());
+        }
     }
 
     boolean isExpected(long index) {

@@ -120,7 +120,7 @@ public final class VolumeContents {
     /** Fetches all of an original or an edition from the store. Each page is proved as it is taken, or throws {@link StoreException}. */
     public Stream<Page> read(ObjectId form, Coverage removals) {
         List<Expected> expected = Objects.requireNonNull(byObject.get(form.original()));
-        Edition edition = form.edition() == 0 ? null : Edition.read(objects.shard(), objects, form);
+        Edition edition = form.edition() == 0 ? null : Edition.read(objects.shard(), objects, List.of(form)).getFirst();
         List<byte[]> fetched = objects.pages(expected.stream()
                 .map(page -> edition == null ? page.place : edition.standingFor(objects.shard(), page.place)).toList());
         return IntStream.range(0, expected.size()).mapToObj(at -> {

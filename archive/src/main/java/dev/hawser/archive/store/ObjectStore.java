@@ -67,7 +67,12 @@ public interface ObjectStore extends AutoCloseable {
         return stream(folder, after).toList();
     }
 
-    /** The same, a page at a time. */
+    /** Every object under each folder, in any order or at once. */
+    default List<List<Item>> listEach(List<String> folders) {
+        return folders.stream().map(folder -> listAll(folder, "")).toList();
+    }
+
+    /** As {@link #listAll}, a page at a time. */
     default Stream<Item> stream(String folder, String after) {
         return Stream.iterate(orderedPage(folder, after), page -> !page.isEmpty(),
                 page -> orderedPage(folder, page.getLast().name())).flatMap(List::stream);

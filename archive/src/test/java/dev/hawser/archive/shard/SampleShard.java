@@ -139,8 +139,9 @@ final class SampleShard {
             }
 
             @Override
-            public List<ObjectId> editions(ObjectId original) {
-                return objects.editions(original);
+            public List<ObjectId> editions(List<ObjectId> originals) {
+                waits++;
+                return objects.editions(originals);
             }
         }, new PageCache(cacheBytes));
     }

@@ -243,6 +243,31 @@ class ShardPurgeTest {
             removing.purge();
             removing.assertPurged();
         }
+
+        removing.editions().forEach(removing.stored::remove);
+        removing.stored.putAll(originals);
+        removing.purge();
+        removing.assertPurged();
+    }
+
+    @Test
+    void aStreamInManyEditionsIsReadInAFewWaits() {
+        for (int volume = 0; volume < 40; volume++) {
+            shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0),
+                    shard.random.nextBoolean() ? "kept" : "gone", 1, new byte[9])));
+        }
+        removing.erase(0, "gone");
+        assertEquals(40, removing.purge().rewritten());
+        Id128 stream = UnsequencedAppend.streamKey(SampleShard.tenant(0), "kept");
+        StreamHead head = StreamHead.find(shard.pages(), shard.base, stream);
+
+        shard.waits = 0;
+        ArchivedLog log = shard.log();
+        log.expectVersions(stream, head, 1, head.version());
+        for (long version = 1; version <= head.version(); version++) {
+            assertEquals(version, log.entry(log.findVersion(stream, head, version)).events().getFirst().version());
+        }
+        assertTrue(shard.waits < 20, "waits: " + shard.waits);
     }
 
     @Test

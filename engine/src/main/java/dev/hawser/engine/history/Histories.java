@@ -111,13 +111,13 @@ public final class Histories {
         }
     }
 
-    /** For a reader that has missed the original. */
-    List<ObjectId> editions(int shard, ObjectId original) {
-        List<ObjectId> listed = objects(shard).editions(original);
+    /** For a reader that has missed one of the originals. */
+    List<ObjectId> editions(int shard, List<ObjectId> originals) {
+        List<ObjectId> listed = objects(shard).editions(originals);
         ObjectStore former = loop.platform.formerArchive();
         return !listed.isEmpty() || former == null || loop.platform.nanos() - formerRestsUntil < 0
                 ? listed
-                : new ShardObjects(former, loop.cluster(), shard).editions(original);
+                : new ShardObjects(former, loop.cluster(), shard).editions(originals);
     }
 
     /** The listener gets the name of each object that a reader finds nowhere, and its shard, on that reader's thread. */

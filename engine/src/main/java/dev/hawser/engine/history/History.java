@@ -14,8 +14,8 @@ import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
@@ -361,8 +361,8 @@ public final class History implements StoreReads {
             }
 
             @Override
-            public List<ObjectId> editions(ObjectId original) {
-                return own.call(() -> shared.editions(shard, original));
+            public List<ObjectId> editions(List<ObjectId> originals) {
+                return own.call(() -> shared.editions(shard, originals));
             }
         };
     }
