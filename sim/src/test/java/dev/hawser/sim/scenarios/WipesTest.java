@@ -163,7 +163,7 @@ class WipesTest {
     }
 
     /** The marker is also the stream's greatest id, which heads hold. */
-    private static void markAndArchive(Stage s, Archivist archivist) {
+    static void markAndArchive(Stage s, Archivist archivist) {
         commit(s, new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
                 List.of(Event.binary(MARKER, "", s.newAppend(0, 5000).events().getFirst().data()))));
         archivist.flushAll();
@@ -172,7 +172,7 @@ class WipesTest {
     }
 
     /** As {@code archive purge} does. Returns the index that it is gone through. */
-    private static long eraseAndPurge(Stage s) {
+    static long eraseAndPurge(Stage s) {
         new Removing(s).erase(Stage.STREAM);
         long through = flush(s, Archiver.Depth.SWEEP).sweptThrough();
         wipe(s, through, s.nodes.stream().filter(node -> node.boot() != null).toList());
@@ -182,7 +182,7 @@ class WipesTest {
         return through;
     }
 
-    private static Base flush(Stage s, Archiver.Depth depth) {
+    static Base flush(Stage s, Archiver.Depth depth) {
         Machine leader = s.leader(members(s));
         CompletableFuture<Void> done = leader.boot().engine().archiveFlush(0, depth);
         s.until("it is archived", done::isDone);
@@ -190,11 +190,11 @@ class WipesTest {
         return objects(s).base(s.replica(leader).log().archived().statement().base());
     }
 
-    private static ShardObjects objects(Stage s) {
+    static ShardObjects objects(Stage s) {
         return new ShardObjects(s.world.archive.faultless(), s.world.cluster(), 0);
     }
 
-    private static List<String> markedObjects(Stage s) {
+    static List<String> markedObjects(Stage s) {
         return Archiving.objects(s).entrySet().stream()
                 .filter(each -> new String(each.getValue(), ISO_8859_1).contains(MARKER)).map(Map.Entry::getKey)
                 .toList();
@@ -237,7 +237,7 @@ class WipesTest {
         assertTrue(members(s).stream().allMatch(WipesTest::hasMarker));
     }
 
-    private static void wipe(Stage s, long through, List<Machine> nodes) {
+    static void wipe(Stage s, long through, List<Machine> nodes) {
         nodes.forEach(node -> ask(node, through));
         List<Machine> left = new ArrayList<>(nodes);
         s.within(90 * SECOND, "all is gone", () -> {

@@ -1,0 +1,136 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.WipesTest.eraseAndPurge;
+import static dev.hawser.sim.scenarios.WipesTest.flush;
+import static dev.hawser.sim.scenarios.WipesTest.markAndArchive;
+import static dev.hawser.sim.scenarios.WipesTest.markedObjects;
+import static dev.hawser.sim.scenarios.WipesTest.objects;
+import static dev.hawser.sim.scenarios.WipesTest.wipe;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.archive.pages.Edition;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.directory.records.Change;
+import dev.hawser.engine.archive.Archiver;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.log.Coverage;
+import dev.hawser.protocol.log.Remains;
+import dev.hawser.protocol.log.Removal;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A purge takes out of the store what was removed, and never the only copy of anything else. */
+class PurgesTest {
+    private static final String NEIGHBOUR = "neighbour";
+
+    @Test
+    void anOriginalStaysUntilItsEditionHasBeenReadBack() {
+        playWithNeighbour(s -> {
+            new Removing(s).erase(Stage.STREAM);
+            ShardPurge purge = begin(s);
+            Base newest = flush(s, Archiver.Depth.VOLUME);
+            s.world.archive.hide(name -> name.matches("purged/0/\\w+-1/.*"));
+            assertNotNull(purge.run(newest, (_, _) -> true, false).damage());
+            Archiving.objects(s).keySet().removeIf(name -> name.matches("purged/0/\\w+-1/.*"));
+            s.world.archive.heal();
+            assertReads(s, 1);
+
+            assertNull(purge.run(newest, (_, _) -> true, false).damage());
+            assertEquals(List.of(), markedObjects(s));
+            assertReads(s, 1);
+        });
+    }
+
+    @Test
+    void aVolumeThatIsCutMeanwhileIsNotTakenForAbandoned() {
+        playWithNeighbour(s -> {
+            new Removing(s).erase(Stage.STREAM);
+            ShardPurge purge = begin(s);
+            Base newest = flush(s, Archiver.Depth.VOLUME);
+            appendToNeighbour(s, "second");
+            wipe(s, flush(s, Archiver.Depth.VOLUME).end().index(), s.nodes);
+
+            assertNull(purge.run(newest, (_, _) -> true, true).damage());
+            assertReads(s, 2);
+        });
+    }
+
+    @Test
+    void aStoreCannotPassOffWithheldEventsAsPurged() {
+        playWithNeighbour(s -> {
+            Base base = objects(s).base(s.replica(s.a).log().archived().statement().base());
+            eraseAndPurge(s);
+            ObjectId edition = objects(s).editions(new ObjectId(base.attempt(), 1)).getFirst();
+            Coverage all = (_, _, _) -> Remains.DIGESTS;
+            NavigableMap<Integer, byte[]> forged = new TreeMap<>();
+            new VolumeContents(objects(s), base, 1, (_, _) -> true).read(edition, all)
+                    .forEach(page -> forged.put(page.offset(), page.content().stripped(all)));
+            Archiving.objects(s).remove(objects(s).name(edition));
+            objects(s).store().put(objects(s).name(edition), Edition.of(forged));
+
+            Stage.assertRefused(readAfterRestart(s), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aDeletedTenantsIdsLeaveTheHeadsThoughTheSweptBaseIsLostAndWrittenAgain() {
+        playWithNeighbour(s -> {
+            Removing removing = new Removing(s);
+            assertNull(removing.order(new Change.DeleteTenant(Stage.TENANT)));
+            s.until("the shard has the deletion", () -> !removing.committed(Removal.class).isEmpty());
+            Base swept = flush(s, Archiver.Depth.SWEEP);
+            assertNotNull(Archiving.objects(s).remove(objects(s).baseName(swept.digest())));
+            wipe(s, swept.sweptThrough(), s.nodes);
+
+            assertNull(begin(s).run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, false).damage());
+            assertEquals(List.of(), markedObjects(s));
+        });
+    }
+
+    /** Its one event shares a page with the marked stream's. */
+    private static void playWithNeighbour(Consumer<Stage> script) {
+        playKeeping((s, archivist) -> {
+            appendToNeighbour(s, "first");
+            markAndArchive(s, archivist);
+            script.accept(s);
+        });
+    }
+
+    private static void appendToNeighbour(Stage s, String id) {
+        commit(s, new Request.Append(s.key, Stage.TENANT, NEIGHBOUR, Request.Append.ANY_VERSION,
+                List.of(Event.binary(id, "", new byte[1]))));
+    }
+
+    private static ShardPurge begin(Stage s) {
+        wipe(s, flush(s, Archiver.Depth.SWEEP).sweptThrough(), s.nodes);
+        return new ShardPurge(new ShardObjects(s.world.archive, s.world.cluster(), 0),
+                (MemoryStore) s.world.archive.faultless());
+    }
+
+    private static Reply readAfterRestart(Stage s) {
+        Archiving.restart(s, List.of(s.a));
+        return s.ask(s.a, new Request.Read(s.key, Stage.TENANT, NEIGHBOUR, 0, Limits.PAGE_EVENTS, false, null));
+    }
+
+    private static void assertReads(Stage s, int events) {
+        Reply reply = readAfterRestart(s);
+        assertEquals(events, assertInstanceOf(Reply.Page.class, reply, reply.toString()).events().size());
+    }
+}
