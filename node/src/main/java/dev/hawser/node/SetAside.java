@@ -1,28 +1,22 @@
 package dev.hawser.node;
 
 import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.protocol.log.Entry;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the events that a recovery gave up to a file in the data folder, a line each, as {@code hawser read} prints them. */
-public final class SetAside {
-    private static final String FOLDER = "set-aside";
-    private static final Pattern NAME = Pattern.compile("shard-([0-9]{1,9})-");
+final class SetAside {
     private static final String SEARCHED = "searched";
     /** The node's own log must not run out of room for this. */
     private static final long SPARE_BYTES = 1L << 30;
@@ -40,29 +34,13 @@ public final class SetAside {
         PrivateFiles.replace(data.resolve(SEARCHED), history);
     }
 
-    /** A file of each shard that has any. One that a crash left unfinished counts. */
-    public static Map<Integer, Path> byShard(Path data) throws IOException {
-        Map<Integer, Path> found = new TreeMap<>();
-        try (Stream<Path> files = Files.list(data.resolve(FOLDER))) {
-            files.sorted().forEach(file -> {
-                Matcher name = NAME.matcher(file.getFileName().toString());
-                if (name.find()) {
-                    found.putIfAbsent(Integer.parseInt(name.group(1)), file);
-                }
-            });
-        } catch (NoSuchFileException none) {
-            // Nothing was ever set aside.
-        }
-        return found;
-    }
-
     /** Returns the file, or null if there is no event. Calls take turns, since two may have one name. */
     static synchronized @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
         Iterator<String> lines = entries.flatMap(entry -> entry.events().stream()).map(EventJson::line).iterator();
         if (!lines.hasNext()) {
             return null;
         }
-        Path folder = Files.createDirectories(data.resolve(FOLDER),
+        Path folder = Files.createDirectories(SetAsideFolder.in(data),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Path part = folder.resolve(name + ".part");
         try {

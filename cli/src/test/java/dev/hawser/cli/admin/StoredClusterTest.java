@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -184,6 +185,31 @@ abstract class StoredClusterTest {
         assertFolderVerifies(2, 2);
         // With an archive, the new node may have started from a base that covers the first of those two.
         assertFolderVerifies(5, format < 3 ? 2 : 1);
+    }
+
+    @Test
+    void itsEventsCanBeErasedAndPurged() throws Exception {
+        start();
+        cluster.ok("cluster upgrade");
+        cluster.ok("archive set " + cluster.dir.resolve("archive"));
+        List<String> removed = List.of("für acme", "founded – für globex", "removed – für globex");
+        for (String marker : removed) {
+            assertNotEquals(List.of(), Markers.find(dir, marker));
+        }
+        cluster.ok("tenant delete acme --yes");
+        cluster.ok("stream erase globex orders/founded --yes");
+        cluster.ok("stream erase globex orders/removed --yes");
+        cluster.ok("archive purge");
+        for (String marker : removed) {
+            assertEquals(List.of(), Markers.find(dir, marker), marker);
+        }
+        assertEquals(2, cluster.ok("read globex").out().lines().filter(line -> line.contains("für")).count());
+        assertAllNumbersAt(NODES);
+        cluster.ok("archive verify");
+        cluster.stop(NODES);
+        for (int node : NODES) {
+            verify("--data " + data(node));
+        }
     }
 
     /** Each cursor gives the appends of its feed that came after it, and no others. */

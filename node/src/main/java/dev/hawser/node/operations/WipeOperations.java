@@ -8,7 +8,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.LocalWipe;
-import dev.hawser.node.SetAside;
+import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.protocol.Shards;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
@@ -47,7 +47,7 @@ record WipeOperations(Engine engine, Path data) {
             return Reply.Failure.of(ErrorCode.BEHIND, "this node has yet to hear of level 4, or of an archive");
         }
         LocalWipe.Wait wait = engine.wipe(through).get();
-        Optional<Path> aside = through.keySet().stream().map(SetAside.byShard(data)::get).filter(Objects::nonNull)
+        Optional<Path> aside = through.keySet().stream().map(SetAsideFolder.byShard(data)::get).filter(Objects::nonNull)
                 .findFirst();
         if (wait.reason().isEmpty() && aside.isPresent()) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, aside.get()
@@ -59,7 +59,7 @@ record WipeOperations(Engine engine, Path data) {
     private Reply goneThrough(byte[] body) throws IOException {
         List<Integer> shards = WireReader.whole(body, in -> in.list(engine.directory().shardCount(), Shards::read));
         requireShards(shards);
-        Set<Integer> aside = SetAside.byShard(data).keySet();
+        Set<Integer> aside = SetAsideFolder.byShard(data).keySet();
         return new Reply.Result(Wipes.write(shards.stream().distinct()
                 .collect(Collectors.toMap(shard -> shard,
                         shard -> aside.contains(shard) ? 0 : goneThrough(shard)))));

@@ -97,10 +97,11 @@ class WipesTest {
     void anOldDiskAndACopyFromANodeThatWasNotWipedAreNotCalledGone() {
         playKeeping((s, archivist) -> {
             long through = mark(s, archivist);
-            wipe(s, through, List.of(s.d));
             s.moveAndWait(s.a, s.b, s.d);
-            assertTrue(hasMarker(s.d));
-            assertFalse(isGone(s.d, through));
+            wipe(s, through, List.of(s.c));
+            s.moveAndWait(s.a, s.b, s.c);
+            assertTrue(hasMarker(s.c));
+            assertFalse(isGone(s.c, through));
             SimulatedDisk backup = s.b.disk.copy();
             wipe(s, through, s.nodes);
             s.b.restore(backup);
@@ -149,7 +150,11 @@ class WipesTest {
             s.c.kill();
             s.moveAndWait(s.a, s.b, s.d);
             long through = eraseAndPurge(s);
+            s.world.archive.hide(name -> name.matches("purged/0/\\w{16}-.*"));
             s.c.start();
+            s.run(20 * SECOND);
+            assertTrue(hasMarker(s.c), "it may have the last copy of what was kept");
+            s.world.archive.heal();
             s.recover();
             wipe(s, through, s.nodes);
             assertGoesUnasked(s);
@@ -167,7 +172,7 @@ class WipesTest {
         commit(s, new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
                 List.of(Event.binary(MARKER, "", s.newAppend(0, 5000).events().getFirst().data()))));
         archivist.flushAll();
-        s.settle();
+        s.run(3 * SECOND);
         assertEquals(2, markedObjects(s).size(), "the bodies and the heads");
     }
 
