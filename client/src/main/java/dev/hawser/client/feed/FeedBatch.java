@@ -60,6 +60,14 @@ public final class FeedBatch {
         return new Pace.Mark(oldest.end().slot(), oldest.events().get(0).index());
     }
 
+    Cursor start() {
+        return start;
+    }
+
+    List<Slice> slices() {
+        return slices;
+    }
+
     Cursor end() {
         Cursor cursor = start.copy();
         slices.forEach(slice -> cursor.moveTo(slice.end()));

@@ -52,6 +52,7 @@ final class Pager {
     private final List<Slice> slices = new ArrayList<>();
     private final long began = System.nanoTime();
     private final int limit;
+    private final boolean exact;
     private final Yield recent;
     /** Only a place that names its history shows that every node knows a probe with a size. */
     private boolean probesMayBring;
@@ -66,17 +67,19 @@ final class Pager {
     private long bytes;
 
     Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
-        this(shards, start, limit, executor, slot -> true, new Yield(), 0);
+        this(shards, start, limit, executor, slot -> true, new Yield(), 0, 1);
     }
 
-    /** For a worker, which reads only some of the feed's slots, at least one. */
-    Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent) {
-        this(shards, start, limit, executor, reads, recent,
-                Math.min((shards.width() - 1) / FeedShards.WINDOW, AMPLE_PAGES));
+    /** For a worker, which reads only some of the feed's slots, at least one. A page of several batches keeps all of its last wave. */
+    Pager(FeedShards shards, Cursor start, int limit, int batches, Executor executor, IntPredicate reads,
+            Yield recent) {
+        this(shards, start, limit * batches, executor, reads, recent,
+                Math.min((shards.width() - 1) / FeedShards.WINDOW, AMPLE_PAGES), batches);
     }
 
     private Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent,
-            int morePages) {
+            int morePages, int batches) {
+        exact = batches == 1;
         this.recent = recent;
         probesMayBring = IntStream.range(0, shards.width())
                 .anyMatch(slot -> start.place(slot).history() != Anchor.UNKNOWN);
@@ -85,7 +88,7 @@ final class Pager {
         this.reached = start.copy();
         this.limit = limit;
         this.executor = executor;
-        turnIsOver = start.pagesInTurn() >= Math.max(shards.width() / SHARDS_A_PAGE, morePages);
+        turnIsOver = start.pagesInTurn() >= Math.max(shards.width() / SHARDS_A_PAGE, morePages) / batches;
         IntStream.range(0, shards.width()).map(i -> (start.turn() + i) % shards.width()).filter(reads)
                 .forEach(waiting::add);
     }
@@ -105,8 +108,9 @@ final class Pager {
             return ask(wave, 0, 0);
         }
         int wave = current.isEmpty() ? beginTurns(FeedShards.WINDOW) : Math.min(current.size(), FeedShards.WINDOW);
+        int share = Math.min(Limits.PAGE_EVENTS, (limit - (exact ? count : 0) + wave - 1) / wave);
         // Any number of the events fetched may be of other types.
-        return ask(wave, shards.scope().types().isEmpty() ? (limit - count + wave - 1) / wave : Limits.PAGE_EVENTS, 0);
+        return ask(wave, shards.scope().types().isEmpty() ? share : Limits.PAGE_EVENTS, 0);
     }
 
     /** Lets go of what has come, and of what still does. The page then fails. */
@@ -167,12 +171,13 @@ final class Pager {
         }
         Reply.Failure trouble = null;
         boolean busy = false;
-        for (int i = 0; i < replies.size() && !full(); i++) {
+        for (int i = 0; i < replies.size() && !(exact && full()); i++) {
             int slot = current.remove();
             Fetched reply = replies.get(i);
             if (!(reply instanceof Fetched.Refused refused)) {
-                busy |= reply.expect(Slice.class).more();
-                take(reply.expect(Slice.class).first(limit - count, shards.scope().wholeAppends()));
+                Slice slice = reply.expect(Slice.class);
+                busy |= slice.more();
+                take(exact ? slice.first(limit - count, shards.scope().wholeAppends()) : slice);
             } else if (fetched) {
                 trouble = refused.failure();
                 waiting.add(slot);

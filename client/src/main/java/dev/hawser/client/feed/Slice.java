@@ -69,4 +69,10 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
                 : new Slice(events.subList(0, kept), places.subList(0, kept), ends, places.get(kept - 1), true,
                         filtered, false);
     }
+
+    /** What is left without its first events. */
+    Slice after(int count) {
+        return new Slice(events.subList(count, events.size()), places.subList(count, places.size()),
+                ends.get(count, events.size()), end, more, filtered, false);
+    }
 }

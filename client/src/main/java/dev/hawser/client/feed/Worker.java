@@ -31,6 +31,8 @@ public final class Worker implements AutoCloseable {
     private static final int SAVE_MILLIS = 1000;
     private static final int SHORTEST_PAUSE_MILLIS = 5;
     private static final int LONGEST_PAUSE_MILLIS = 200;
+    /** A worker that keeps up asks about 2,000 shards a second, so long as that delays no event by more than this. */
+    private static final int LONGEST_REST_MILLIS = 50;
     /** An idle worker must find an event, and save it, before the others take it for dead. */
     private static final int ROUNDS_IN_PATIENCE = 4;
     /** How long past its wait a call goes on for a shard that may be only slow. */
@@ -50,6 +52,7 @@ public final class Worker implements AutoCloseable {
     private final OwnSaves saves;
     private final GroupWrites writes;
     private final Pace pace;
+    private final Stock stock;
     private final Yield recent = new Yield();
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
@@ -68,6 +71,8 @@ public final class Worker implements AutoCloseable {
     private long handedAt;
     /** Lasts from one call to the next, or a caller who waits briefly would keep an idle worker busy. */
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
+    /** By {@link System#nanoTime}. After a round that left nothing, the next begins no sooner, unless the caller will not wait. */
+    private long restsUntil = System.nanoTime();
     private long metAt;
     private long savedAt;
     /** The last batch is not saved, and never will be. */
@@ -93,6 +98,7 @@ public final class Worker implements AutoCloseable {
         saves = new OwnSaves(positions, group.name(), held -> parse(held.saved().cursor()));
         writes = new GroupWrites(positions, group.name());
         pace = new Pace(group);
+        stock = new Stock(shards.scope().wholeAppends());
         done = parse(null);
     }
 
@@ -111,6 +117,10 @@ public final class Worker implements AutoCloseable {
         scheduler.requireMayBlock();
         finishBatch();
         long began = System.nanoTime();
+        long rest = Math.min(TimeUnit.NANOSECONDS.toMillis(restsUntil - began), TimeUnit.MILLISECONDS.convert(wait));
+        if (rest > 0 && !closed) {
+            pause(rest);
+        }
         while (!closed) {
             FeedBatch batch = attempt();
             if (batch != null && !batch.events().isEmpty()) {
@@ -289,12 +299,22 @@ public final class Worker implements AutoCloseable {
         if (slots.length == 0) {
             return null;
         }
-        FeedBatch batch = outages
-                .await(new Pager(shards, done.copy(), Math.min(pace.batchSize(), group.limit()), scheduler,
-                        slot -> Arrays.binarySearch(slots, slot) >= 0, recent), done, slots);
-        if (batch == null) {
-            return fetch();
+        IntPredicate reads = slot -> Arrays.binarySearch(slots, slot) >= 0;
+        int limit = Math.min(pace.batchSize(), group.limit());
+        FeedBatch batch = stock.take(done, reads, limit, clock.getAsLong());
+        if (batch != null) {
+            return batch;
         }
+        restsUntil = System.nanoTime();
+        FeedBatch page = outages.await(
+                new Pager(shards, done.copy(), limit, stock.batches(limit), scheduler, reads, recent),
+                done, slots);
+        if (page == null) {
+            return fetch();
+        } else if (!page.more()) {
+            restsUntil += TimeUnit.MILLISECONDS.toNanos(Math.min(slots.length / 2, LONGEST_REST_MILLIS));
+        }
+        batch = stock.fill(page, limit, clock.getAsLong());
         if (batch.events().isEmpty()) {
             advance(done, batch.end());
             passedOthers |= batch.isProgress();

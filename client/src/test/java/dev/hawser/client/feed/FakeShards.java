@@ -29,6 +29,7 @@ final class FakeShards implements Feeds.Sender {
     private final List<Runnable> parked = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     final AtomicInteger pagesServed = new AtomicInteger();
+    final AtomicInteger eventsServed = new AtomicInteger();
     final AtomicInteger asked = new AtomicInteger();
     volatile double flakiness;
     volatile int deadShard = -1;
@@ -127,6 +128,7 @@ final class FakeShards implements Feeds.Sender {
                     .filter(event -> feed.stream() == null || feed.stream().equals(event.stream()))
                     .forEach(events::add);
         }
+        eventsServed.addAndGet(events.size());
         pagesServed.addAndGet(events.isEmpty() ? 0 : 1);
         reply.complete(new Reply.FeedPage(events, through, through < commit, LongStream
                 .rangeClosed(Math.min(feed.after(), through), through).mapToObj(index -> anchor(log, index)).toList(),

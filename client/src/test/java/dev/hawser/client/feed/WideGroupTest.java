@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -73,6 +74,54 @@ class WideGroupTest extends GroupFixture {
         }
         int asked = shards.asked.get() - before;
         assertTrue(asked < 1000, asked + " requests");
+    }
+
+    @Test
+    void aWorkerThatIsBehindFetchesEachEventOnceAndSeldomWaits() {
+        Worker worker = join();
+        fallBehind(worker);
+        int before = shards.eventsServed.get();
+        int waits = 0;
+        while (handled.size() < appended.size()) {
+            int asked = shards.asked.get();
+            List<StoredEvent> batch = worker.next(Duration.ZERO).events();
+            assertTrue(batch.size() <= GROUP.limit());
+            handled.addAll(batch);
+            waits += shards.asked.get() > asked ? 1 : 0;
+        }
+        assertEquals(appended, Set.copyOf(handled));
+        int served = shards.eventsServed.get() - before;
+        assertTrue(waits <= 16 && served <= 105_000, waits + " pages brought " + served + " events");
+    }
+
+    @Test
+    void whatWasFetchedAheadIsDroppedWithItsShardOrItsPlace() {
+        Worker first = join();
+        fallBehind(first);
+        for (int batch = 0; batch < 10; batch++) {
+            handled.addAll(first.next(Duration.ZERO).events());
+        }
+        assertTrue(first.save());
+        // A save that cannot be confirmed puts the worker back, in the middle of a page.
+        shards.deadShard = shards.range.shardOf(first.next(Duration.ZERO).events().get(0).stream());
+        assertFalse(first.save());
+        shards.deadShard = -1;
+        handled.addAll(first.next(Duration.ZERO).events());
+        Worker second = join();
+        assertTrue(first.save());
+        run(30, List.of(first, second));
+        assertEquals(appended.size(), handled.size());
+        assertEquals(appended, Set.copyOf(handled));
+    }
+
+    private void fallBehind(Worker worker) {
+        appendEverywhere();
+        run(3, List.of(worker));
+        for (int shard : shards.range.shards().subList(0, 10)) {
+            for (int entry = 0; entry < 125; entry++) {
+                appended.addAll(shards.append("acme", shards.streamOn(shard), 80));
+            }
+        }
     }
 
     @Test

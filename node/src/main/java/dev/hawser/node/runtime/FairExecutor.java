@@ -12,7 +12,7 @@ final class FairExecutor {
 
     /** Runs a task, and says when its payer may use that turn again. */
     interface Pace {
-        Pace NONE = (work, rested) -> {
+        Pace NONE = (_, work, rested) -> {
             try {
                 work.run();
             } finally {
@@ -20,7 +20,7 @@ final class FairExecutor {
             }
         };
 
-        void run(Runnable work, Runnable rested);
+        void run(Payer payer, Runnable work, Runnable rested);
     }
 
     private record Task(Payer payer, Runnable work) {}
@@ -78,7 +78,7 @@ final class FairExecutor {
     private void run(Task task) {
         WHOSE_TURN.set(task.payer());
         try {
-            pace.run(task.work(), () -> rested(task.payer()));
+            pace.run(task.payer(), task.work(), () -> rested(task.payer()));
         } finally {
             WHOSE_TURN.remove();
             threadIsFree();

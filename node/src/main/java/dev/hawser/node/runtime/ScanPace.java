@@ -1,6 +1,7 @@
 package dev.hawser.node.runtime;
 
 import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.pools.Payer;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,6 +20,8 @@ final class ScanPace implements FairExecutor.Pace {
     private static final double AMPLE_ROOM = 0.25;
     /** With no room, all scans' threads together have about this share of the machine. */
     private static final double LEAST_SHARE = 0.03;
+    /** A reader of all tenants must outrun the appends, and an event costs it about an eighth of what it cost them: journal/wide-feeds.md. */
+    private static final double WHOLE_LOG_SHARE = 0.2;
     private static final long LONG_PAGE_NANOS = 2_000_000;
     private static final long MOST_REST_NANOS = 1_000_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -40,10 +43,10 @@ final class ScanPace implements FairExecutor.Pace {
     }
 
     @Override
-    public void run(Runnable work, Runnable rested) {
+    public void run(Payer payer, Runnable work, Runnable rested) {
         MachineLoad before = machine.get();
         if (before.room() >= AMPLE_ROOM) {
-            FairExecutor.Pace.NONE.run(work, rested);
+            FairExecutor.Pace.NONE.run(payer, work, rested);
             return;
         }
         turns.incrementAndGet();
@@ -56,7 +59,7 @@ final class ScanPace implements FairExecutor.Pace {
             work.run();
         } finally {
             // The page itself fills the core, so the machine is judged by what it had to spare before.
-            long rest = restNanos(cpuNanos.getAsLong() - began, before, turns.get());
+            long rest = restNanos(payer, cpuNanos.getAsLong() - began, before, turns.get());
             if (rest > 0) {
                 var _ = timer.schedule(done, rest, TimeUnit.NANOSECONDS);
             } else {
@@ -65,9 +68,11 @@ final class ScanPace implements FairExecutor.Pace {
         }
     }
 
-    static long restNanos(long cpuNanos, MachineLoad load, int turns) {
+    static long restNanos(Payer payer, long cpuNanos, MachineLoad load, int turns) {
+        boolean forAllTenants = payer.kind() == Payer.Kind.OPERATORS || payer.kind() == Payer.Kind.CREDENTIAL;
+        double share = forAllTenants && !load.isThrottled() ? WHOLE_LOG_SHARE : LEAST_SHARE;
         double strain = MachineLoad.strain(load.room(), AMPLE_ROOM);
-        double coresEach = Math.max(1, load.cores()) / (1 - strain + strain / LEAST_SHARE) / turns;
+        double coresEach = Math.max(1, load.cores()) / (1 - strain + strain / share) / turns;
         return cpuNanos < LONG_PAGE_NANOS
                 ? 0
                 : Math.clamp((long) (cpuNanos / coresEach - cpuNanos), 0, turns * MOST_REST_NANOS);

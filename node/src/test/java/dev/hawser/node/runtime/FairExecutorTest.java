@@ -53,7 +53,7 @@ class FairExecutorTest {
     @Test
     void aPayerThatRestsHoldsNoThread() {
         Queue<Runnable> resting = new ArrayDeque<>();
-        FairExecutor paced = new FairExecutor(threads::add, 1, (work, rested) -> {
+        FairExecutor paced = new FairExecutor(threads::add, 1, (_, work, rested) -> {
             work.run();
             resting.add(rested);
         });

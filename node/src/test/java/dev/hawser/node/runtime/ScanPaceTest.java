@@ -3,6 +3,7 @@ package dev.hawser.node.runtime;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.pools.Payer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -16,8 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ScanPaceTest {
+    private static final Payer ACME = Payer.tenant("acme");
+
     private static long restMillis(double pageMillis, double cores, double idle, double stolen) {
-        return ScanPace.restNanos((long) (pageMillis * 1e6), new MachineLoad(cores, idle, stolen), 1) / 1_000_000;
+        return ScanPace.restNanos(ACME, (long) (pageMillis * 1e6), new MachineLoad(cores, idle, stolen), 1) / 1_000_000;
     }
 
     @Test
@@ -25,6 +28,13 @@ class ScanPaceTest {
         assertEquals(0, restMillis(10, 1, 0.3, 0));
         assertEquals(323, restMillis(10, 1, 0, 0.2));
         assertEquals(92, restMillis(10, 1, 0.2, 0.05));
+    }
+
+    @Test
+    void aReaderOfAllTenantsKeepsAQuarterOfAFullCoreUnlessTheHostHoldsItBack() {
+        assertEquals(28, ScanPace.restNanos(Payer.OPERATORS, 10_000_000, new MachineLoad(1, 0, 0), 1) / 1_000_000);
+        assertEquals(323, ScanPace.restNanos(Payer.OPERATORS, 10_000_000, new MachineLoad(1, 0, 0.2), 1) / 1_000_000);
+        assertEquals(230, restMillis(10, 1, 0, 0));
     }
 
     @Test
@@ -54,7 +64,7 @@ class ScanPaceTest {
             Runnable scan = new Runnable() {
                 @Override
                 public void run() {
-                    pace.run(() -> cpu.addAndGet(page), () -> due.add(new Due(now.get(), this)));
+                    pace.run(ACME, () -> cpu.addAndGet(page), () -> due.add(new Due(now.get(), this)));
                 }
             };
             IntStream.range(0, scans).forEach(_ -> due.add(new Due(0, scan)));
