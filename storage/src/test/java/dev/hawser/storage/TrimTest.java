@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.SavedReplica;
@@ -66,6 +67,147 @@ class TrimTest {
         assertEquals(6, s.store.directoryRecordCount());
         assertEquals(600, Objects.requireNonNull(s.recovered.get(0)).hardState().term());
         markDurable();
+        check(s);
+    }
+
+    @Test
+    void freeingASegmentReadsLittleMoreThanItKeeps() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        s.store.save(3, Batches.hardState(3, 7, 1));
+        appendBlocks(s, 500);
+        s.store.save(3, Batches.hardState(3, 8, 1));
+        s.store.addDirectoryRecord(new byte[]{1});
+        appendBlock(s, SHARDS);
+        s.tick(2);
+        appendBlocks(s, 6000);
+        trimAllBut(s, 5600);
+        s.tick(1);
+        long written = s.store.trims().logBytes();
+        s.disk.bytesRead = 0;
+        trimAllBut(s, 10);
+        s.tick(3);
+        long freed = written - s.store.trims().logBytes();
+        assertTrue(freed > 20L * s.settings.segmentBytes(), freed + " bytes freed");
+        assertTrue(s.disk.bytesRead < freed / 10, s.disk.bytesRead + " bytes read to free " + freed);
+
+        rebuild(s);
+        SavedReplica idle = Objects.requireNonNull(s.recovered.get(3));
+        assertEquals(List.of(8L, 2L), List.of(idle.hardState().term(), idle.committed().index()));
+        assertEquals(1, s.store.directoryRecordCount());
+    }
+
+    /** A block's last entry is that of a shard which is never trimmed, and may be the first record of a segment. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBlockThatGoesOnInTheNextSegmentKeepsItsSeal(boolean runBetween) throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        IntStream.range(0, SHARDS).forEach(shard -> append(s, shard));
+        for (int i = 0; i < 60; i++) {
+            IntStream.range(0, 40 + i).forEach(_ -> append(s, 0));
+            Batches.InBlock block = Batches.block(List.of(next(0).first(), next(3).first()));
+            block.append(s.store, 0);
+            s.settle();
+            if (runBetween) {
+                append(s, 0);
+            }
+            block.append(s.store, 1);
+            s.store.commit(0, logs.get(0).size());
+            trim(s, 0, logs.get(0).size());
+            s.tick(1);
+        }
+        rebuild(s);
+    }
+
+    @Test
+    void aDroppedReplicaDoesNotComeBackWhenTheSegmentWithItsDropIsFreed() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        append(s, 3);
+        IntStream.range(0, 1000).forEach(_ -> append(s, 2));
+        for (int i = 0; i < 4000; i++) {
+            append(s, 0);
+            s.settle();
+            if (i == 2000) {
+                s.store.drop(3);
+                logs.get(3).clear();
+            }
+        }
+        trim(s, 0, 3990);
+        s.tick(3);
+        rebuild(s);
+        assertNull(s.recovered.get(3));
+    }
+
+    /** Without the commit before it, a rebuild would take the base for a fresh start, and lose what follows its end. */
+    @Test
+    void anIdleShardKeepsWhatFollowsItsBase() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        appendBlocks(s, 500);
+        IntStream.range(0, 4).forEach(_ -> s.store.append(next(3)));
+        s.store.commit(3, 3);
+        s.store.rebase(base(3, 2, 1));
+        s.store.commit(3, 4);
+        s.tick(2);
+        appendBlocks(s, 1000);
+        trimAllBut(s, 10);
+        s.tick(3);
+        rebuild(s);
+    }
+
+    /** On a node with no time to spare, where a job that has taken a step goes on only if it is late. */
+    @Test
+    void freeingKeepsUpWithNoShareAtAllAndIsNeverUpkeep() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        appendBlocks(s, 20);
+        trimAllBut(s, 10);
+        s.tick(1);
+        s.store.paceWith((urgency, step, _) -> {
+            List<String> before = s.files("log-");
+            boolean worked = step.run();
+            assertTrue(urgency.mustKeepPace() || s.files("log-").equals(before), "a step of compaction as " + urgency);
+            return worked;
+        });
+        for (int round = 0; round < 100; round++) {
+            appendBlocks(s, 100);
+            trimAllBut(s, 10);
+            s.tick(1);
+            assertTrue(s.files("log-").size() <= 8, s.files("log-") + " at round " + round);
+        }
+    }
+
+    /** Of 64 groups, and with next to no scrub. */
+    private SteppedStore storeWithLargerSegments() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        s.settings = new StoreSettings(1 << 14, 1 << 10, 1 << 12, 1 << 18, 256, 4, 1 << 18, 1 << 14, 1, 600, 4,
+                Long.SIZE);
+        s.start();
+        IntStream.range(0, SHARDS).forEach(shard -> append(s, shard));
+        return s;
+    }
+
+    private void appendBlocks(SteppedStore s, int count) {
+        IntStream.range(0, count).forEach(_ -> appendBlock(s, 3));
+    }
+
+    private void appendBlock(SteppedStore s, int shards) {
+        Batches.InBlock block = Batches
+                .block(IntStream.range(0, shards).mapToObj(shard -> next(shard).first()).toList());
+        for (int shard = 0; shard < shards; shard++) {
+            block.append(s.store, shard);
+            s.store.commit(shard, logs.get(shard).size());
+        }
+        s.settle();
+    }
+
+    private void trimAllBut(SteppedStore s, int entries) {
+        IntStream.range(0, 3).forEach(shard -> trim(s, shard, logs.get(shard).size() - entries));
+    }
+
+    private void rebuild(SteppedStore s) throws IOException {
+        markDurable();
+        s.disk.kill();
+        s.disk.delete(Manifest.FILE);
+        s.start();
+        assertEquals(List.of(), s.store.mend(SHARDS));
         check(s);
     }
 

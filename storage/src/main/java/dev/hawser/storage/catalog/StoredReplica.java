@@ -91,6 +91,9 @@ public final class StoredReplica extends TailSlots {
     private long committedAt;
     private long controlAt;
     private volatile long hardStateAt;
+    /** Of its newest record of a commit, and of the one before its base, if this process wrote them. */
+    private volatile long commitRecordAt;
+    private volatile long commitBeforeBaseAt;
     private boolean lostData;
     private volatile Start start;
     /** Set before {@link #start}, so whoever misses an entry finds a base that covers it. Null during a replay. */
@@ -181,6 +184,7 @@ public final class StoredReplica extends TailSlots {
             base = stored;
             start = new Start(stored.trimmed().index(), first == null ? address : first.address(), address);
         }
+        commitBeforeBaseAt = commitRecordAt;
     }
 
     /** For a replay that knows of a base, and has yet to come to its record. */
@@ -209,6 +213,16 @@ public final class StoredReplica extends TailSlots {
     public void savedHardState(long address) {
         hardStateAt = address;
         lostData = false;
+    }
+
+    public void loggedCommitAt(long address) {
+        commitRecordAt = address;
+        loggedCommit = committedIndex;
+    }
+
+    /** Of the records besides its entries that a rebuild needs, or {@link #NOWHERE}. */
+    public List<Long> stateAddresses() {
+        return List.of(hardStateAt, commitRecordAt, commitBeforeBaseAt, start.baseAt);
     }
 
     void lostData() {

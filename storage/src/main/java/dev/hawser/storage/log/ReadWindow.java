@@ -13,10 +13,16 @@ public final class ReadWindow {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private String name = "";
     private long start;
+    private long bytesRead;
 
     public ReadWindow(Disk disk, int readAheadBytes) {
         this.disk = disk;
         this.readAheadBytes = readAheadBytes;
+    }
+
+    /** All that it has asked of the disk. */
+    public long bytesRead() {
+        return bytesRead;
     }
 
     /** Drops what was read, since the file may have grown. */
@@ -34,6 +40,7 @@ public final class ReadWindow {
                 buffer = disk.allocate(bytes);
             }
             name = "";
+            bytesRead += bytes;
             try {
                 disk.read(file, start, buffer.clear().limit(bytes), Disk.Access.DIRECT);
             } catch (NoSuchFileException e) {

@@ -19,7 +19,7 @@ public record Segment(long base, int compactions, long fileBytes) {
         return "log-" + HexFormat.of().toHexDigits(base) + "." + compactions;
     }
 
-    boolean isCompacted() {
+    public boolean isCompacted() {
         return compactions > 0;
     }
 

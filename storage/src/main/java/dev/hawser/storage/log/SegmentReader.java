@@ -3,7 +3,7 @@ package dev.hawser.storage.log;
 import java.io.IOException;
 
 /** Walks one segment's records, a few at a time. */
-public sealed interface SegmentReader permits PlainReader, CompactedReader {
+public sealed interface SegmentReader permits PlainReader, CompactedReader, ListedReader {
     /** Reads from the group at {@code from} to the end of the segment or {@code durable}, whichever is first. */
     static SegmentReader open(LogFiles files, Segment segment, long from, long durable, ReadWindow window)
             throws IOException {

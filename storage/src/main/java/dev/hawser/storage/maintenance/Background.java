@@ -81,7 +81,7 @@ public final class Background {
     }
 
     private Urgency urgencyOfCompaction() {
-        if (state.isShortOfSpace()) {
+        if (state.isShortOfSpace() || compactor.isLate()) {
             return Urgency.BLOCKING;
         }
         // A trimmed log must be freed as fast as it is written, just as it must be indexed.
@@ -107,7 +107,7 @@ public final class Background {
     }
 
     public void onSynced() {
-        if (indexer.writeIsLate() || indexer.mergeIsLate() || compactor.isWaitingForSync()) {
+        if (indexer.writeIsLate() || indexer.mergeIsLate() || compactor.isWaitingForSync() || compactor.isLate()) {
             task.wake();
         }
     }

@@ -10,6 +10,7 @@ import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.ListedReader;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogRecord;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,6 @@ public final class Compactor {
     /** What is left of segments is joined while it is under this part of one. */
     private static final int JOINED_PARTS = 16;
 
-    private final Disk disk;
     private final LogFiles files;
     private final Log log;
     private final Catalog catalog;
@@ -50,7 +51,8 @@ public final class Compactor {
     private final DiskState state;
     private final StoreSettings settings;
     private final Mender mender;
-    private @Nullable ReadWindow window;
+    private final Survivors survivors;
+    private final ReadWindow window;
     private @Nullable Job job;
     /** Choosing looks at every segment, so after a look that finds nothing it waits for a tick. */
     private boolean mayChoose;
@@ -59,12 +61,15 @@ public final class Compactor {
     private long ticks;
     /** On a full disk, a segment that keeps more than there is room for must not hold up those after it. */
     private long triedTo;
+    /** Whether any replica was trimmed at the last look. */
+    private boolean logIsTrimmed;
+    /** While trimmed segments wait, the end of the log at which freeing them has fallen behind. */
+    private final AtomicLong lateAt = new AtomicLong(Long.MAX_VALUE);
     private volatile boolean waitingForSync;
     private volatile boolean wantsManifest;
 
     Compactor(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
             Mender mender) {
-        this.disk = disk;
         this.files = files;
         this.log = log;
         this.catalog = recovered.catalog();
@@ -72,6 +77,13 @@ public final class Compactor {
         this.state = state;
         this.settings = settings;
         this.mender = mender;
+        survivors = new Survivors(files, new LiveRecords(catalog, indexer.index));
+        window = new ReadWindow(disk, Background.stepBytes(settings));
+    }
+
+    /** These addresses may hold needed records that the catalog does not name: drops, losses, or an earlier process's commits. */
+    public void addUnnamed(long from, long to) {
+        survivors.addUnnamed(from, to);
     }
 
     void onTick() {
@@ -79,8 +91,14 @@ public final class Compactor {
         ticks++;
     }
 
+    /** Also between two jobs, since the step that begins one decides how long it then rests. */
     boolean isTrimming() {
-        return job != null && job.trims;
+        return job == null ? logIsTrimmed : job.trims;
+    }
+
+    /** Whether it has gone through under two bytes for each that was written, after a segment's grace. From any thread. */
+    boolean isLate() {
+        return log.synced() > lateAt.get();
     }
 
     boolean isWaitingForSync() {
@@ -103,7 +121,11 @@ public final class Compactor {
         if (current == null) {
             mayChoose = false;
             triedTo = 0;
+            lateAt.set(Long.MAX_VALUE);
             return false;
+        }
+        if (current.trims) {
+            lateAt.compareAndSet(Long.MAX_VALUE, log.synced() + settings.segmentBytes());
         }
         try {
             return current.step();
@@ -120,10 +142,11 @@ public final class Compactor {
     private @Nullable Job choose() throws IOException {
         Segment patched = mender.nextToRewrite();
         if (patched != null) {
-            return new Job(List.of(patched), List.of(), false);
+            return new Job(List.of(patched), List.of(), false, null);
         }
         Map<Integer, Long> live = catalog.replicas().stream()
                 .collect(Collectors.toMap(replica -> replica.incarnation, replica -> replica.start().address()));
+        logIsTrimmed = live.values().stream().anyMatch(address -> address != StoredReplica.NOWHERE);
         List<Segment> segments = files.segments();
         for (Segment segment : segments) {
             long end = files.nextBase(segment.base());
@@ -140,8 +163,11 @@ public final class Compactor {
                 return null;
             }
             ripening.remove(segment.base());
-            boolean trims = live.values().stream().anyMatch(address -> address != StoredReplica.NOWHERE);
-            return new Job(trims ? withRemains(segments, segment) : List.of(segment), census.dead(), trims);
+            if (!logIsTrimmed) {
+                return new Job(List.of(segment), census.dead(), false, null);
+            }
+            return new Job(withRemains(segments, segment), census.dead(), true,
+                    census.live() == 0 ? survivors.of(segment, joinedBytes(), log.synced(), window) : null);
         }
         return null;
     }
@@ -193,29 +219,34 @@ public final class Compactor {
         private final SealedRecords sealed = new SealedRecords(files, this);
         private final AddressRanges holes = new AddressRanges();
         private final AddressRanges filled = new AddressRanges();
-        private SegmentReader reader;
+        /** All that may be needed of the last segment, unless that is to be read through. */
+        private final @Nullable List<LogRecord> listed;
+        private @Nullable SegmentReader reader;
         /** Whether a hole may hold the seal of a block that is still going on. */
         private boolean mayLackSeal;
         /** A block's entries lie between its seal and the next. It waits here until something after it is needed. */
         private @Nullable LogRecord seal;
         /** Whatever killed a record is below this address, and must be durable before the record goes. */
         private long judgedAt;
+        private long passedTo;
 
-        Job(List<Segment> segments, List<Integer> deadSamples, boolean trims) throws IOException {
+        Job(List<Segment> segments, List<Integer> deadSamples, boolean trims, @Nullable List<LogRecord> listed)
+                throws IOException {
             this.segments = segments;
             this.trims = trims;
+            this.listed = listed;
             unread = segments.iterator();
             end = files.nextBase(segments.getLast().base());
             this.deadSamples = deadSamples;
             reader = open(unread.next());
+            passedTo = segments.getLast().base();
             segmentCompactor = new SegmentCompactor(files, segments);
         }
 
         private SegmentReader open(Segment next) throws IOException {
-            if (window == null) {
-                window = new ReadWindow(disk, Background.stepBytes(settings));
-            }
-            return SegmentReader.open(files, next, next.base(), log.synced(), window);
+            return listed != null && next.equals(segments.getLast())
+                    ? new ListedReader(listed, end)
+                    : SegmentReader.open(files, next, next.base(), log.synced(), window);
         }
 
         boolean step() throws IOException {
@@ -249,24 +280,27 @@ public final class Compactor {
                     .mapToLong(Segment::base).findFirst().orElse(0));
         }
 
-        private boolean readOn() throws IOException {
-            if (!unread.hasNext()) {
-                return followBlock();
+        /** Returns whether there is more. Remains span far more addresses than they have bytes. */
+        private boolean readSome() throws IOException {
+            for (long until = window.bytesRead() + Background.stepBytes(settings); reader != null
+                    && window.bytesRead() < until;) {
+                if (!reader.advance(sealed)) {
+                    reader = unread.hasNext() ? open(unread.next()) : followBlock(reader.position());
+                }
             }
-            reader = open(unread.next());
-            return true;
+            long position = reader == null ? end : reader.position();
+            if (trims && position > passedTo) {
+                lateAt.addAndGet((position - passedTo) / 2);
+                passedTo = position;
+            }
+            return reader != null;
         }
 
         private boolean copySome() throws IOException {
             if (!state.hasRoomFor(0) && segmentCompactor.bytes() > settings.groupBytes()) {
                 throw new Disk.FullException("no room to pack a segment");
             }
-            long start = reader.position();
-            boolean more = true;
-            while (more && reader.position() - start < Background.stepBytes(settings)) {
-                more = reader.advance(sealed) || readOn();
-            }
-            if (more) {
+            if (readSome()) {
                 segmentCompactor.syncBurst();
             } else if (holes.isEmpty() || holesAreFilled()) {
                 // Its block may go on in the next segment.
@@ -282,16 +316,14 @@ public final class Compactor {
             return true;
         }
 
-        /** Entries in the next segments may need a seal that is lost in this one. Returns whether it reads on. */
-        private boolean followBlock() throws IOException {
-            long at = reader.position();
+        /** Entries in the next segments may need a seal that is lost in this one. */
+        private @Nullable SegmentReader followBlock(long at) throws IOException {
             Segment next = files.segmentAt(at);
             if (!mayLackSeal || at - end > MOST_BLOCK_BYTES || at >= log.synced() || next == null
                     || next.base() != at) {
-                return false;
+                return null;
             }
-            reader = open(next);
-            return true;
+            return open(next);
         }
 
         private boolean holesAreFilled() {

@@ -70,6 +70,7 @@ public final class RecordWriter {
             log.append(scratch, LogRecord.Kind.LOSS, 0, 0, 0);
         }
         log.flushHere();
+        background.compactor.addUnnamed(0, log.tail() + 1);
         if (recovered.needsManifest()) {
             freeze(null);
         }
@@ -159,6 +160,7 @@ public final class RecordWriter {
     }
 
     private Log.Place appendEntries(StoredReplica replica, int sealBytes) {
+        storedSeal = null; // Compaction takes a run for the end of a block.
         replica.loggedCommit = replica.committedIndex();
         return log.appendEntries(scratch, sealBytes, replica.shard, replica.incarnation, replica.loggedCommit);
     }
@@ -235,7 +237,7 @@ public final class RecordWriter {
         StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
             begin();
-            append(LogRecord.Kind.DROP, replica, 0);
+            background.compactor.addUnnamed(append(LogRecord.Kind.DROP, replica, 0), log.tail());
             catalog.drop(shard);
         }
     }
@@ -265,6 +267,7 @@ public final class RecordWriter {
                 }
             }
         }
+        background.compactor.addUnnamed(from, log.tail());
         freeze(null);
         background.mender.restated(from, frozenAt);
     }
@@ -305,8 +308,7 @@ public final class RecordWriter {
     private void logCommit(StoredReplica replica) {
         LogPosition committed = replica.committed();
         committed.hash().write(begin());
-        append(LogRecord.Kind.COMMIT, replica, committed.index());
-        replica.loggedCommit = committed.index();
+        replica.loggedCommitAt(append(LogRecord.Kind.COMMIT, replica, committed.index()));
     }
 
     private WireWriter begin() {

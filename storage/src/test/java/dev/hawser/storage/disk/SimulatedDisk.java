@@ -50,6 +50,8 @@ public final class SimulatedDisk {
     private boolean stalled;
     /** Of each mapped file's parts. The rest are never cached, not even after they have been read. */
     public int cachedPercent = 75;
+    /** All that has been asked of it, besides mapped files. */
+    public long bytesRead;
 
     public SimulatedDisk(long seed) {
         random = new SplittableRandom(seed);

@@ -34,6 +34,7 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
         checkAligned(access, offset, into);
         synchronized (disk) {
             SimulatedFile file = disk.find(mount, name);
+            disk.bytesRead += into.remaining();
             int bad = file.unreadable.nextSetBit((int) Math.min(offset / SECTOR_BYTES, Integer.MAX_VALUE));
             if (bad >= 0 && (long) bad * SECTOR_BYTES < offset + into.remaining()) {
                 throw new UnreadableException("Input/output error");
