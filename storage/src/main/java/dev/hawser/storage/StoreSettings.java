@@ -66,6 +66,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return 1024 * cacheBytes;
     }
 
+    /** The most disk for archived volumes that are being read. The heap lists what lies there, in about a thousandth of that. */
+    public long spoolBytes() {
+        return 128 * cacheBytes;
+    }
+
     /** The heap for what the index will need of uncommitted runs. Beyond it they are spilled. */
     public long runSummaryBytes() {
         return 352L * memtableEvents;

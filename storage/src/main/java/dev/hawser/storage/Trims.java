@@ -3,6 +3,7 @@ package dev.hawser.storage;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.archive.SpoolFiles;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ public interface Trims {
 
     /** The page from that cache, checked against its hash, or null. */
     byte @Nullable [] shelved(PageRef page);
+
+    SpoolFiles spool();
 
     /** Deletes the copies that no base names as {@link Base#kept(long) kept}. Every base must be durable, and none be on its way. */
     void sweepKept(long mostLeafBytes) throws IOException;

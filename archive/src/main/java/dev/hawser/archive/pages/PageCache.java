@@ -21,7 +21,6 @@ public final class PageCache {
     private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Object, Lock> turns = new ConcurrentHashMap<>();
     private long bytes;
-    private long reserved;
 
     public PageCache(long capacity) {
         this.capacity = capacity;
@@ -47,7 +46,7 @@ public final class PageCache {
     }
 
     /**
-     * Runs what fetches many pages in order to put them here, after any other that began with the same key. A client asks for several
+     * Runs what fetches many pages for all readers, after any other that began with the same key. A client asks for several
      * pages of a feed at once, and each would fetch the same.
      */
     void inTurn(Object key, Runnable fetch) {
@@ -65,17 +64,6 @@ public final class PageCache {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "a read of the archive was interrupted",
                     stopping);
         }
-    }
-
-    /** For what is being fetched in order to be put here. Returns false if that would be more than all the room. */
-    synchronized boolean reserve(long more) {
-        boolean fits = reserved + more <= capacity;
-        reserved += fits ? more : 0;
-        return fits;
-    }
-
-    synchronized void release(long fewer) {
-        reserved -= fewer;
     }
 
     synchronized void remove(Object key) {

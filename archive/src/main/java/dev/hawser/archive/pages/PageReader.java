@@ -80,21 +80,8 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
         return cache.get(page.hash()) != null;
     }
 
-    /** Puts pages in the cache, where each is checked when it is first used. It does nothing if they would not fit. */
-    public void prefetch(List<PageRef> pages) {
-        cache.inTurn(pages.getFirst(), () -> prefetchMissed(pages));
-    }
-
-    private void prefetchMissed(List<PageRef> pages) {
-        List<PageRef> missed = pages.stream().filter(page -> !isCached(page)).toList();
-        long bytes = missed.stream().mapToLong(PageRef::length).sum();
-        if (cache.reserve(bytes)) {
-            try {
-                fetch(missed, (page, fetched) -> cache.put(page.hash(), fetched, fetched.length));
-            } finally {
-                cache.release(bytes);
-            }
-        }
+    public PageReader withCache(PageCache other) {
+        return new PageReader(shard, source, other, shelf);
     }
 
     /** Fetches them together. */
@@ -108,9 +95,8 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
         if (pages.isEmpty()) {
             return;
         }
-        List<List<PageRef>> groups = neighbours(pages);
-        Iterator<byte[]> read = source.readAll(groups.stream().map(group -> new Source.Extent(group.getFirst().object(),
-                group.getFirst().offset(), group.getLast().end() - group.getFirst().offset())).toList()).iterator();
+        List<List<PageRef>> groups = neighbours(pages, Integer.MAX_VALUE);
+        Iterator<byte[]> read = source.readAll(groups.stream().map(PageReader::extentOf).toList()).iterator();
         for (List<PageRef> group : groups) {
             byte[] bytes = read.next();
             for (PageRef page : group) {
@@ -121,13 +107,19 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
         }
     }
 
-    private static List<List<PageRef>> neighbours(List<PageRef> pages) {
+    static Source.Extent extentOf(List<PageRef> group) {
+        PageRef first = group.getFirst();
+        return new Source.Extent(first.object(), first.offset(), group.getLast().end() - first.offset());
+    }
+
+    static List<List<PageRef>> neighbours(List<PageRef> pages, int mostBytes) {
         List<List<PageRef>> groups = new ArrayList<>();
         pages.stream().distinct().sorted(Comparator.<PageRef>comparingLong(page -> page.object().attempt())
                 .thenComparingInt(page -> page.object().number()).thenComparingInt(PageRef::offset)).forEach(page -> {
                     PageRef last = groups.isEmpty() ? null : groups.getLast().getLast();
                     if (last == null || !last.object().equals(page.object())
-                            || page.offset() - last.end() > GAP_BYTES) {
+                            || page.offset() - last.end() > GAP_BYTES
+                            || page.end() - groups.getLast().getFirst().offset() > mostBytes) {
                         groups.add(new ArrayList<>());
                     }
                     groups.getLast().add(page);

@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -46,6 +47,7 @@ public final class ArchivedLog {
     private final Base base;
     private final IndexTables tables;
     private final PageReader volumePages;
+    private final Spool spool;
     private @Nullable LogOrderReader inLogOrder;
     private @Nullable TenantReader byTenant;
     /** The rows of a range of one stream's versions, each under its last. The range may be read from either end. */
@@ -54,8 +56,14 @@ public final class ArchivedLog {
     private boolean expectedBackward;
     private NavigableMap<Long, VersionRow> expected = Collections.emptyNavigableMap();
 
-    /** The two readers have caches of their own, so that a long read does not push out what appends need. */
+    /** For a reader of a few entries. */
     public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
+        this(cluster, base, indexPages, volumePages, Spool.NONE);
+    }
+
+    /** The two readers have caches of their own, so that a long read does not push out what appends need. */
+    public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Spool spool) {
+        this.spool = spool;
         this.cluster = cluster;
         this.base = base;
         tables = new IndexTables(base.index(), indexPages);
@@ -70,14 +78,14 @@ public final class ArchivedLog {
         if (index > base.logOrderThrough()) {
             return byTenant();
         } else if (inLogOrder == null) {
-            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages);
+            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages, spool);
         }
         return inLogOrder;
     }
 
     private TenantReader byTenant() {
         if (byTenant == null) {
-            byTenant = new TenantReader(cluster, tables, volumePages);
+            byTenant = new TenantReader(cluster, tables, volumePages, spool);
         }
         return byTenant;
     }

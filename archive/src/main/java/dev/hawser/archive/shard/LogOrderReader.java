@@ -1,6 +1,7 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.archive.volume.LogOrderVolume;
@@ -31,11 +32,17 @@ public final class LogOrderReader implements VolumeReader {
     private final long through;
     private final IndexTables tables;
     private final PageReader volumePages;
+    private final Spool spool;
     private @Nullable Slots slots;
     private @Nullable Stretch stretch;
     private @Nullable PageRef stretchPage;
 
     public LogOrderReader(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
+        this(cluster, base, indexPages, volumePages, Spool.NONE);
+    }
+
+    LogOrderReader(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Spool spool) {
+        this.spool = spool;
         this.cluster = cluster;
         through = base.logOrderThrough();
         tables = new IndexTables(base.index(), indexPages);
@@ -48,10 +55,27 @@ public final class LogOrderReader implements VolumeReader {
             PageRef page = tables.pageAt(Keys.slots(index), index);
             boolean scans = slots != null && slots.has(index - 1);
             slots = scans
-                    ? Slots.decode(volumePages.inOrder(page, volumePages.sharedWindowBytes()))
-                    : volumePages.decoded(page, Slots.KIND);
+                    ? Slots.decode(bytes(page, true))
+                    : spool.seat(volumePages.shard(), page).behind(volumePages).decoded(page, Slots.KIND);
         }
         return slots.get(index);
+    }
+
+    private byte[] bytes(PageRef page, boolean scans) {
+        int window = volumePages.sharedWindowBytes();
+        if (volumePages.hasWindow(page, window)) {
+            return volumePages.inOrder(page, window);
+        }
+        Spool.Seat seat = spool.seat(volumePages.shard(), page);
+        PageReader pages = seat.behind(volumePages);
+        byte[] spooled = pages.shelf().get().apply(page);
+        if (spooled != null) {
+            return spooled;
+        } else if (!scans) {
+            return pages.bytes(page);
+        }
+        seat.take(window);
+        return pages.inOrder(page, window);
     }
 
     /** Reads, and so checks, the pages that hold the slots of a range of one volume's entries. */
@@ -80,11 +104,10 @@ public final class LogOrderReader implements VolumeReader {
             PageRef page = tables.pageAt(Keys.stretch(index), index);
             boolean near = stretchPage != null && stretchPage.object().equals(page.object())
                     && Math.abs(stretchPage.offset() - page.offset()) < NEAR_BYTES;
-            int window = volumePages.sharedWindowBytes();
-            byte[] bytes = near || volumePages.hasWindow(page, window)
-                    ? volumePages.inOrder(page, window)
-                    : volumePages.bytes(page);
-            stretch = LogOrderVolume.readStretch(cluster, new WireReader(bytes));
+            if (stretchPage != null && !stretchPage.object().equals(page.object())) {
+                spool.seat(volumePages.shard(), stretchPage).leave();
+            }
+            stretch = LogOrderVolume.readStretch(cluster, new WireReader(bytes(page, near)));
             stretchPage = page;
         }
         return stretch;

@@ -1,6 +1,8 @@
 package dev.hawser.archive.shard;
 
+import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.archive.volume.BodyPage;
@@ -27,17 +29,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link TenantVolume}s. A reader of a stream says which entries it expects, and gets exactly their pages. One that goes in log
- * order will touch nearly every page of its tenants in a volume, so it gets those at once.
+ * order will touch nearly every page of its tenants in a volume, so it has those put in the {@link Spool}.
  */
 final class TenantReader implements VolumeReader {
     /** The most that one reader fetches for itself at a time, and holds apart from the cache. */
     private static final int HELD_BYTES = 8 << 20;
+    private static final int OWN_CACHE_BYTES = 2 << 20;
+
+    /** A page of a chain, and the ways to its volume's rows and bodies. */
+    private record Place(ChainPage chain, Spool.Seat seat, IndexTables tables, PageReader bodies) {}
 
     private final Hash cluster;
     private final IndexTables tables;
     private final PageReader pages;
     private final PageReader.Kind<ChainPage> chainKind;
-    private @Nullable ChainPage chain;
+    private final Spool spool;
+    private @Nullable Place place;
     /** The pages of the entries that are expected, which so need no chain. */
     private final Map<Long, PageRow.Id> expected = new HashMap<>();
     private final Map<PageRow.Id, BodyPage> held = new HashMap<>();
@@ -47,8 +54,11 @@ final class TenantReader implements VolumeReader {
     /** The ends of the last volumes that were read ahead for one tenant, and for all. */
     private long readAheadForOne;
     private long readAheadForAll;
+    /** A reader in log order may stop at any entry, so what it fetches past the spool begins small. */
+    private int scanBytes = 64 << 10;
 
-    TenantReader(Hash cluster, IndexTables tables, PageReader pages) {
+    TenantReader(Hash cluster, IndexTables tables, PageReader pages, Spool spool) {
+        this.spool = spool;
         this.cluster = cluster;
         this.tables = tables;
         this.pages = pages;
@@ -56,15 +66,27 @@ final class TenantReader implements VolumeReader {
     }
 
     private ChainPage chainWith(long index) {
-        if (chain == null || !chain.has(index)) {
-            PageRef page = tables.pageAt(Keys.chain(index), index);
-            if (chain != null && chain.has(index - 1) && index <= chain.volumeEnd() && !pages.isCached(page)) {
-                pages.prefetch(tables.rows(index, index, Keys.chain(index), Keys.chain(chain.volumeEnd()))
-                        .map(Row::page).toList());
-            }
-            chain = pages.decoded(page, chainKind);
+        Place here = place != null && place.chain.has(index) ? place : placeOf(index);
+        place = here;
+        if (index == here.chain.volumeEnd()) {
+            here.seat.leave();
         }
-        return chain;
+        return here.chain;
+    }
+
+    private Place placeOf(long index) {
+        PageRef page = tables.pageAt(Keys.chain(index), index);
+        Spool.Seat seat = spool.seat(pages.shard(), page);
+        ChainPage last = place == null ? null : place.chain;
+        if (last != null && last.has(index - 1) && index <= last.volumeEnd() && !pages.isCached(page)
+                && !seat.has(page)) {
+            seat.fill(pages,
+                    tables.rows(index, index, Keys.chain(index), Keys.chain(last.volumeEnd())).map(Row::page).toList());
+        }
+        PageReader volume = seat.behind(pages);
+        return new Place(volume.decoded(page, chainKind), seat,
+                new IndexTables(tables.tables(), seat.behind(tables.pages())),
+                spool.isCrowded() ? volume.withCache(new PageCache(OWN_CACHE_BYTES)) : volume);
     }
 
     @Override
@@ -83,19 +105,19 @@ final class TenantReader implements VolumeReader {
     /** Fetches the pages of as many of these as it may hold. */
     void expect(List<VersionRow> entries) {
         entries.forEach(entry -> expected.put(entry.index(), Objects.requireNonNull(entry.page())));
-        hold(entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
+        hold(tables, pages, HELD_BYTES, entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
     }
 
     boolean isExpected(long index) {
         return held.containsKey(expected.get(index));
     }
 
-    private void hold(Stream<PageRow.Id> wanted) {
+    private void hold(IndexTables rows, PageReader bodies, int mostBytes, Stream<PageRow.Id> wanted) {
         List<PageRow.Id> ids = wanted.distinct().toList();
         List<PageRef> places = new ArrayList<>();
-        long room = Math.min(HELD_BYTES, 2L * pages.sharedWindowBytes());
-        for (List<Row> found : Tables.rows(tables.pages(), ids.stream()
-                .map(id -> new Tables.Range(tables.of(id.volumeEnd()), Keys.page(id), Keys.page(id))).toList())) {
+        long room = Math.min(mostBytes, 2L * pages.sharedWindowBytes());
+        for (List<Row> found : Tables.rows(rows.pages(), ids.stream()
+                .map(id -> new Tables.Range(rows.of(id.volumeEnd()), Keys.page(id), Keys.page(id))).toList())) {
             PageRow row = PageRow.decode(found.getFirst().value());
             places.add(row.page());
             room -= row.plainBytes();
@@ -104,7 +126,7 @@ final class TenantReader implements VolumeReader {
             }
         }
         held.clear();
-        pages.decoded(places, BodyPage.KIND).forEach(page -> held.put(ids.get(held.size()), page));
+        bodies.decoded(places, BodyPage.KIND).forEach(page -> held.put(ids.get(held.size()), page));
     }
 
     @Override
@@ -139,18 +161,20 @@ final class TenantReader implements VolumeReader {
         }
         tenant = tenant == null ? link.owner() : tenant;
         readsAllTenants |= !link.owner().equals(tenant);
-        long volumeEnd = Objects.requireNonNull(chain).volumeEnd();
+        Place here = Objects.requireNonNull(place);
+        long volumeEnd = here.chain.volumeEnd();
         PageRow.Id id = new PageRow.Id(volumeEnd, link.page());
         BodyPage page = held.get(id);
         if (page == null) {
-            PageRef place = tables.pageAt(Keys.page(id), volumeEnd);
-            if (scans && !pages.isCached(place)) {
-                readAhead(volumeEnd, link.owner());
+            PageRef body = here.tables.pageAt(Keys.page(id), volumeEnd);
+            if (scans && !here.bodies.isCached(body) && !here.seat.has(body)) {
+                readAhead(here, link.owner());
             }
-            page = pages.atHand(place, BodyPage.KIND);
+            page = here.bodies.atHand(body, BodyPage.KIND);
         }
         if (page == null) {
-            hold(links.stream()
+            scanBytes = Math.min(2 * scanBytes, HELD_BYTES);
+            hold(here.tables, here.bodies, scanBytes, links.stream()
                     .filter(next -> next.control() == null && (readsAllTenants || next.owner().equals(tenant)))
                     .map(next -> new PageRow.Id(volumeEnd, next.page())));
             page = Objects.requireNonNull(held.get(id));
@@ -158,15 +182,16 @@ final class TenantReader implements VolumeReader {
         return page.encoding(link.position().index());
     }
 
-    /** Only once, since other readers may drive it out of the cache. */
-    private void readAhead(long volumeEnd, Id128 owner) {
+    /** Only once, since the spool may have no room. */
+    private void readAhead(Place here, Id128 owner) {
+        long volumeEnd = here.chain.volumeEnd();
         if (volumeEnd == (readsAllTenants ? readAheadForAll : readAheadForOne)) {
             return;
         }
         readAheadForOne = volumeEnd;
         readAheadForAll = readsAllTenants ? volumeEnd : 0;
         byte[] last = Keys.page(new PageRow.Id(volumeEnd, Integer.MAX_VALUE));
-        pages.prefetch(tables.rows(volumeEnd, volumeEnd, Keys.page(new PageRow.Id(volumeEnd, 0)), last)
+        here.seat.fill(pages, here.tables.rows(volumeEnd, volumeEnd, Keys.page(new PageRow.Id(volumeEnd, 0)), last)
                 .filter(row -> Arrays.compareUnsigned(row.key(), last) < 0).map(row -> PageRow.decode(row.value()))
                 .filter(row -> readsAllTenants || row.owner() == owner.high()).map(PageRow::page).toList());
     }

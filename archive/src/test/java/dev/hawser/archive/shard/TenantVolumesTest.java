@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.BodyPage;
 import dev.hawser.archive.volume.StoredVolume;
@@ -72,7 +73,8 @@ class TenantVolumesTest {
                 .remove(shard.objects.name(layout.objects().get(1 + layout.owners().indexOf(tenant(0))).object()));
         for (int tenant = 1; tenant <= 2; tenant++) {
             shard.waits = 0;
-            ArchivedLog log = new ArchivedLog(SampleShard.CLUSTER, shard.base, shard.pages(), shard.pages(cacheBytes));
+            ArchivedLog log = new ArchivedLog(SampleShard.CLUSTER, shard.base, shard.pages(), shard.pages(cacheBytes),
+                    new Spool(new MemoryFiles(), () -> 0));
             for (Entry entry : shard.entries) {
                 if (log.slot(entry.index()).owner() == tenant(tenant).high()) {
                     assertEquals(entry.position(), log.view(entry.index()).position());

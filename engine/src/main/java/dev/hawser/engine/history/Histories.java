@@ -4,6 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.pages.Shelf;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
@@ -35,6 +36,7 @@ public final class Histories {
     public static final Reply.Failure TOO_MANY = Reply.Failure.burst("too many requests wait for the archive");
 
     private static final int MOST_POSITIONS = 256;
+    private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** The archive may have been moved because the old place hangs, and each reader that tried it would keep a thread. */
     private static final long FORMER_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -50,6 +52,7 @@ public final class Histories {
     final PageCache indexPages;
     public final PageCache volumePages;
     final Shelf filters;
+    final Spool spool;
     public final HeadsBudget headsBudget;
     /** The shards whose copy of their streams' heads has failed its check. */
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
@@ -57,6 +60,7 @@ public final class Histories {
     private final LinkedHashMap<Place, LogPosition> positions = new LinkedHashMap<>();
     private volatile ObjIntConsumer<String> losses = (_, _) -> {};
     private volatile long formerRestsUntil;
+    private long sweptAt;
 
     public Histories(Loop loop) {
         this.loop = loop;
@@ -64,6 +68,8 @@ public final class Histories {
         indexPages = new PageCache(loop.settings.tailBytes() / 4);
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
         filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
+        spool = new Spool(loop.store.trims().spool(), loop.platform::nanos);
+        sweptAt = loop.now();
         headsBudget = new HeadsBudget(loop);
         local = new History(this, null);
         inMemory = new History(this, null, false);
@@ -119,6 +125,10 @@ public final class Histories {
 
     public void tick() {
         deadlines.tick();
+        if (loop.now() - sweptAt >= SWEEP_NANOS && !spool.isEmpty()) {
+            sweptAt = loop.now();
+            loop.platform.offload(true, spool::sweep);
+        }
     }
 
     /**

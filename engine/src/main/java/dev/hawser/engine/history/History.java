@@ -324,7 +324,7 @@ public final class History implements StoreReads {
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
                     new PageReader(shard, source, shared.indexPages, readsDisk ? shared.filters : OUT_OF_REACH),
-                    new PageReader(shard, source, shared.volumePages));
+                    new PageReader(shard, source, shared.volumePages), shared.spool);
             if (wait != null) {
                 lastRead = log;
             }

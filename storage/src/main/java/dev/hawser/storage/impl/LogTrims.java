@@ -2,6 +2,7 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.archive.SpoolFiles;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** See {@link Trims}. */
 record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog,
-        StoreReader reader, SlotFile filters) implements Trims {
+        StoreReader reader, SlotFile filters, SpoolFiles spool) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
     private static final int FILTER_PARTS = 16;
@@ -30,7 +31,8 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
             StoreSettings settings) throws IOException {
         return new LogTrims(disk, state, files, log, catalog, reader, new SlotFile(disk, state, "filters",
-                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)));
+                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)),
+                SpoolFolder.emptied(disk, state, settings.spoolBytes()));
     }
 
     @Override
