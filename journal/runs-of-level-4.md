@@ -61,7 +61,20 @@ We did not trace that, and the runs are too short to tell a slow start from a sl
 
 One run of `WARMUP=20 MEASURE=10 CHANGES=100 bench/crowd 300 2048 12500`, at `ecde7a52` on 32 cores. Test suites shared them at its start and for its last 40 s.
 With no change, no append failed and the p99 was 487 ms. The rotation then took 46 s and 150 moves took 58. Meanwhile 5 appends were refused and 28 had no known outcome,
-a shard stalled for 9.8 s, and there were 251 elections. No answer was wrong. **That is a miss,** and it is not traced.
+a shard stalled for 9.8 s, and there were 251 elections. No answer was wrong.
+
+The same command then ran three times in turn with the release before, on a machine that did nothing else. No call failed in any run.
+
+| | `dd38d47e` | `609e0a7f` |
+|---|---|---|
+| p99 with no change, ms | 74, 72, 67 | 65, 71, 55 |
+| The rotation, s | 30, 26, 24 | 34, 28, 26 |
+| The moves, s | 55, 20, 21 | 24, 29, 22 |
+| The longest stall, s | 5.9, 3.8, 3.0 | **5.1, 6.0, 4.6** |
+| Hand-overs | 1,182, 240, 306 | **1,895, 1,474, 733** |
+
+The load alone leaves the machine 10 to 19% idle. During the changes it was often under 5% idle, with up to 500 threads waiting for the 32 cores. So the stalls are probably queues for a core.
+This build hands over more shards in them than the release before did.
 
 ## No run on many machines
 
