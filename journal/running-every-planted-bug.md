@@ -40,7 +40,7 @@ The run on `079feca7` had survivors again. No rule was shown to be needless, so 
 | `full-skips-past-the-read-back` | The full member guards its own log, and the script damaged only what it held. | A script for what it skips |
 | `away-member-releases-a-move` | Members that leave now keep their logs until those are read back. | A new script |
 | `waiting-leader-forgets-doubt` | The retry was not proposed again even with the bug. By reading, the proposer now keeps its table through a silence. | The same script, which now also asserts the rule itself. We showed no wrong answer without the rule, nor that none is possible, so it stays. |
-| `move-needs-prompt-acks` | Not known | Nothing: it still survives `SlowMembersTest`. |
+| `move-needs-prompt-acks` | The script slowed every link. In a trace of a variant, another member then took over as the leader, and at the start of its term all had acked everything. | A script that slows only the links to the new members |
 
 **The check that failed with no bug planted.** Hostile seed 32 sent a block with five entries of a past term, and a true one of another shard. The node refused five and heeded one, as it should.
 But `Snapshot` had reached that shard's row through the node's held blocks, and filed it under the directory's replica. So two replicas seemed to change. The same fault could hide a change, by filing two rows

@@ -35,6 +35,18 @@ class SlowMembersTest {
         });
     }
 
+    /** The leader stays, since its own members are near. So there is no new term, at whose start the far ones would have acked everything. */
+    @Test
+    void soDoesOneToFarMembers() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            delay(s, 250 * MILLI, Stage.ids(s.d, s.e)::contains);
+            Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(200);
+            s.run(3 * SECOND);
+            s.moveAndWait(s.a, s.d, s.e);
+            traffic.stop();
+        });
+    }
+
     @Test
     void aNodeThatIsStillCopyingAShardSendsItsReadersOn() {
         Stage.play(Shape.plain(5, 3, 1), s -> {
