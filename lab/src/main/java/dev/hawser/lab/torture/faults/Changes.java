@@ -5,8 +5,10 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.lab.torture.rig.Health;
 import dev.hawser.lab.torture.rig.Network;
+import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +30,10 @@ final class Changes {
     }
 
     static void rotateAuthority(Step step) throws IOException, InterruptedException {
+        if (step.caller.usesRevocationLists()) {
+            // As the manual says, such a caller refuses the new authority until it has that one's list.
+            step.beginPlannedWork(step.rig.members());
+        }
         step.operate("keys", "rotate", "--authority");
         step.renewHttpsTrust();
     }
@@ -84,7 +90,7 @@ final class Changes {
         long start = System.nanoTime();
         step.requireWrites();
         step.beginPlannedWork(nodes);
-        while (!step.admin.survey().topology().hostedShards(node).isEmpty()) {
+        while (!isRepaired(step.admin.survey().topology(), node)) {
             if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
                 throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
             }
@@ -94,6 +100,19 @@ final class Changes {
         ProcessFaults.restart(step, nodes);
         step.goOnOnceReady(node);
         restore(step, node);
+    }
+
+    /** An absent node keeps only the seats in which any other would give its zone a majority that it did not have. */
+    private static boolean isRepaired(Topology topology, int node) {
+        String ownZone = topology.node(node).spec().zone();
+        return topology.hostedShards(node).stream()
+                .map(shard -> topology.placement(shard).current())
+                .allMatch(members -> topology.node(node).state() == NodeState.ABSENT
+                        && topology.active().stream().filter(spare -> !members.contains(spare.id()))
+                                .map(NodeSpec::zone).allMatch(zone -> !zone.equals(ownZone)
+                                        && 1 + members.stream()
+                                                .filter(member -> topology.node(member).spec().zone().equals(zone))
+                                                .count() >= Shards.majority(members.size())));
     }
 
     /** Gives a node back the replicas that were rebuilt elsewhere while it was away. */

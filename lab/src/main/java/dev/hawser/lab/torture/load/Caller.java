@@ -105,6 +105,10 @@ public final class Caller implements AutoCloseable {
         http.renewTrust(trustFolder);
     }
 
+    public boolean usesRevocationLists() {
+        return http.usesRevocationLists();
+    }
+
     int anyNode(RandomGenerator random) {
         List<Integer> known = ids;
         return known.get(random.nextInt(known.size()));

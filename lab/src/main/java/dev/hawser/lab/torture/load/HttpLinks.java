@@ -25,6 +25,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 final class HttpLinks implements AutoCloseable {
     private final ReadWriteLock renewal = new ReentrantReadWriteLock();
     private volatile HttpClient http;
+    private volatile boolean usesRevocationLists;
 
     HttpLinks(Profile profile) throws IOException, GeneralSecurityException {
         http = JdkHttps.client(profile);
@@ -42,9 +43,14 @@ final class HttpLinks implements AutoCloseable {
         try {
             http.shutdownNow();
             http = renewed;
+            usesRevocationLists = true;
         } finally {
             renewal.writeLock().unlock();
         }
+    }
+
+    boolean usesRevocationLists() {
+        return usesRevocationLists;
     }
 
     Reply send(NodeSpec node, Request request, Duration limit) throws InterruptedException {
