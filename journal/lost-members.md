@@ -21,7 +21,8 @@ A rule that goes on in the left column loses an acknowledged entry in the right 
 
 1. A quorum takes a lost member as present, with an empty disk. So all the others must answer, and a majority must have kept their disks.
 2. A statement names one boot, is taken once, and stays in memory. A replica drops it when it restarts, hears the member, sees it seated again or finishes a move.
-3. Each voter says which members it was told of. An election goes without one only if the candidate, and a majority that kept their disks, were told.
+3. Each voter passes on what it was told. An election goes without a member only if a majority that kept their disks were told. A candidate that was not
+   counts only the statements that rule 2 would have let it keep.
    It vacates the member's seat. Its term commits without the member only while the seats are as the election left them.
 4. A member that [stood aside](standing-aside.md) votes as an empty disk for any log that has not reached its fence.
 
@@ -53,6 +54,10 @@ A recovery restarts a majority of the replicas, and so one of any majority that 
 The price is a second command after the next outage. With two of five members lost, or one of three, that is the restart of any one node. Nor does it help any longer to declare a loss ahead of a blackout.
 A statement that is given *after* a recovery, to a majority of given-up disks, still revives their history, as a vouch for them does.
 So while the command waits, it tells a node that answers late, after the same checks as at first, but never tells a node twice.
+
+At first the candidate needed a statement of its own. A node that was frozen while the command ran, and had the longest log, then kept its shard down: it refused the others, and could not win.
+Neither model had that condition, so it went. Votes now carry the statements, each with the seat that it is about, and the candidate keeps none beyond its campaign.
+Such a node also had no reason to stand while a member was silent, so it now does once it has turned down a restarted candidate. Where all that are left are needed for a majority, each must still be told.
 
 ## Two automatic rules that were not built
 

@@ -7,11 +7,13 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.wire.WireReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -23,7 +25,7 @@ final class Candidate {
     private final Host host;
     private final Map<Integer, Vote> votes = new TreeMap<>();
     /** For each voter that has kept its disk, the members that it has been told are lost. */
-    private final Map<Integer, List<Integer>> told = new TreeMap<>();
+    private final Map<Integer, List<ToldLoss>> told = new TreeMap<>();
     /** For each member that has refused its vote, whom it has voted for, or 0. */
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     /** Those whose pre-votes showed that their votes count in no majority. One that is catching up is slow to send it. */
@@ -53,7 +55,7 @@ final class Candidate {
         voteForSelf();
     }
 
-    void count(Ballot voted, Vote vote, List<Integer> toldLost) {
+    void count(Ballot voted, Vote vote, List<ToldLoss> toldLost) {
         if (voted.asBinding().equals(ballot.asBinding()) && !counts(vote)) {
             uncounted.add(vote.seal().node());
         }
@@ -64,7 +66,9 @@ final class Candidate {
         votes.put(vote.seal().node(), vote);
         told.put(vote.seal().node(),
                 vote.incarnation().recoveryStatus() == RecoveryStatus.EMPTY ? List.of() : toldLost);
-        List<LostDisk> lost = replica.lostMembers.inForce().stream().filter(each -> mayGoWithout(each.node())).toList();
+        List<LostDisk> lost = told.values().stream().flatMap(List::stream).map(ToldLoss::node).distinct()
+                .filter(node -> replica.electors().isVoter(node) && node != host.self() && !votes.containsKey(node))
+                .flatMap(node -> statementOn(node).stream()).toList();
         List<Vote> electing = new Quorum(replica.electors(), lost).electing(votes.values(), host.peers());
         if (electing == null || !votes.keySet().containsAll(witnesses())) {
             return;
@@ -86,10 +90,19 @@ final class Candidate {
         }
     }
 
-    /** A recovery since the statement would have restarted one of any majority that was told. */
-    private boolean mayGoWithout(int member) {
-        return !votes.containsKey(member)
-                && replica.electionQuorum().isMajority(voter -> told.getOrDefault(voter, List.of()).contains(member));
+    /**
+     * The statement on which to go without a member, if a majority was told: a recovery since would have restarted one of them.
+     * A candidate that was not told itself counts only those that it would still hold, had it been handed them.
+     */
+    private Optional<LostDisk> statementOn(int member) {
+        boolean wasTold = replica.lostMembers.nodes().contains(member);
+        Map<Integer, LostDisk> byVoter = new TreeMap<>();
+        told.forEach((voter, losses) -> losses.stream()
+                .filter(each -> each.node() == member && (wasTold || !replica.lostMembers.hasEnded(each)))
+                .forEach(each -> byVoter.put(voter, each.statement())));
+        return replica.electionQuorum().isMajority(byVoter::containsKey)
+                ? byVoter.values().stream().findFirst()
+                : Optional.empty();
     }
 
     /**
@@ -156,6 +169,6 @@ final class Candidate {
     private void voteForSelf() {
         Ballot voted = ballot;
         Voter.sign(replica, voted, replica.incarnationState().voiceFor(voted),
-                vote -> count(voted, vote, replica.lostMembers.nodes()));
+                vote -> count(voted, vote, replica.lostMembers.inForce()));
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.wire.WireReader;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ final class ElectionTimer {
     private boolean yielded;
     private boolean gaveWay;
     private boolean hurried;
+    /** It has turned down a restarted candidate, which stood because it needed none of the silent members. */
+    private boolean isNeeded;
     private int failures;
     private int interruptions;
     /** By candidate: pre-vote requests that came just before this replica noticed the leader's end for itself. */
@@ -155,8 +158,14 @@ final class ElectionTimer {
                 MAX_TERM_BACKOFF_STEPS);
     }
 
+    void turnedDown(Message.VoteRequest voteRequest) {
+        // Only a candidate that does not count gives its directory's version.
+        isNeeded |= host.mayLoseMembers() && voteRequest.directoryVersion() != WireReader.MAX_NUMBER;
+        hurry();
+    }
+
     /** The candidate that this replica would wait for may not win: its log is older than this one's, or it is down. */
-    void hurry() {
+    private void hurry() {
         if (!hurried && !yielded && failures == 0) {
             hurried = true;
             long time = host.now() + rank() * host.timing().shortStagger();
@@ -185,7 +194,7 @@ final class ElectionTimer {
         if (led) {
             return false;
         }
-        if (awaitsLeader() || !Eligibility.couldWin(replica)) {
+        if (awaitsLeader() || !Eligibility.couldWin(replica, isNeeded)) {
             waiting = false;
             return false;
         }
@@ -215,6 +224,7 @@ final class ElectionTimer {
             yielded = false;
             gaveWay = false;
             hurried = false;
+            isNeeded = false;
             failures = 0;
             interruptions = 0;
             directoryBar = null;

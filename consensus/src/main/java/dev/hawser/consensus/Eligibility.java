@@ -30,14 +30,18 @@ public final class Eligibility {
                 && host.keyRank() >= Objects.requireNonNull(configuration.member(host.self())).keyFloor();
     }
 
-    /** Whether it may stand, and enough of those whose votes it needs are in reach. */
-    static boolean couldWin(Replica replica) {
+    /**
+     * Whether it may stand, and enough of those whose votes it needs are in reach.
+     *
+     * @param othersMayBeTold whether its voters may have been told that the silent members are lost
+     */
+    static boolean couldWin(Replica replica, boolean othersMayBeTold) {
         Host host = replica.host;
         Peers peers = host.peers();
         Quorum quorum = replica.electionQuorum();
         return mayStand(replica) && peers.healthy(host.self()) && quorum.isMajority(peers::healthy)
                 && (!mayBeOld(replica) || replica.lostMembers.isEveryoneLeft(peers::reachable)
-                        || anyIsVouchedFor(replica))
+                        || othersMayBeTold || anyIsVouchedFor(replica))
                 && witnesses(replica).stream().allMatch(peers::reachable)
                 && (opensHistory(replica) || host.mayGoOnFrom(replica));
     }

@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.LostDisk;
+import dev.hawser.protocol.quorum.ToldLoss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -13,11 +14,8 @@ import java.util.function.IntPredicate;
  * See {@code journal/lost-members.md}.
  */
 public final class LostMembers {
-    /** A statement is about the seat and the generation that the replica knew of when it came. */
-    private record Handed(LostDisk lost, long seatedId, int settledGeneration) {}
-
     private final Replica replica;
-    private final List<Handed> handed = new ArrayList<>(0);
+    private final List<ToldLoss> handed = new ArrayList<>(0);
 
     LostMembers(Replica replica) {
         this.replica = replica;
@@ -26,8 +24,8 @@ public final class LostMembers {
     /** Takes a checked statement about one of the shard's members. */
     public static void declare(Replica replica, LostDisk lost) {
         LostMembers members = replica.lostMembers;
-        members.handed.removeIf(each -> each.lost.node() == lost.node());
-        members.handed.add(new Handed(lost, members.seatedId(lost), members.settledGeneration()));
+        members.handed.removeIf(each -> each.node() == lost.node());
+        members.handed.add(new ToldLoss(lost, members.seatedId(lost), members.settledGeneration()));
         replica.row.stir();
     }
 
@@ -44,13 +42,16 @@ public final class LostMembers {
     }
 
     /** Those for this replica's next election. */
-    List<LostDisk> inForce() {
+    List<ToldLoss> inForce() {
+        if (handed.isEmpty()) {
+            return List.of();
+        }
         forgetEnded();
-        return handed.stream().map(Handed::lost).filter(lost -> replica.electors().isVoter(lost.node())).toList();
+        return handed.stream().filter(lost -> replica.electors().isVoter(lost.node())).toList();
     }
 
     List<Integer> nodes() {
-        return handed.isEmpty() ? List.of() : inForce().stream().map(LostDisk::node).toList();
+        return inForce().stream().map(ToldLoss::node).toList();
     }
 
     boolean isEmpty() {
@@ -63,9 +64,14 @@ public final class LostMembers {
     }
 
     void forgetEnded() {
-        handed.removeIf(each -> replica.host.peers().reachable(each.lost.node())
-                || each.settledGeneration != settledGeneration()
-                || (seatedId(each.lost) != 0 && seatedId(each.lost) != each.seatedId));
+        handed.removeIf(this::hasEnded);
+    }
+
+    /** By what this replica knows, whichever was handed it. */
+    boolean hasEnded(ToldLoss told) {
+        long seated = seatedId(told.statement());
+        return replica.host.peers().reachable(told.node()) || told.settledGeneration() != settledGeneration()
+                || (seated != 0 && seated != told.seatedId());
     }
 
     private long seatedId(LostDisk lost) {

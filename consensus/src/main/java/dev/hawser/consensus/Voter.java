@@ -9,6 +9,7 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,7 +47,7 @@ final class Voter {
         }
         Host host = replica.host;
         Incarnation incarnation = replica.incarnationState().voiceFor(ballot);
-        List<Integer> lost = replica.lostMembers.nodes();
+        List<ToldLoss> lost = replica.lostMembers.inForce();
         Consumer<Vote> grant = vote -> host.send(ballot.candidate(),
                 new Message.VoteResponse(replica.shard, ballot, vote, lost));
         if (!ballot.preVote()) {
@@ -71,7 +72,7 @@ final class Voter {
         } else if (follower.isLed()) {
             follower.electionTimer.defer(voteRequest);
         } else {
-            follower.electionTimer.hurry();
+            follower.electionTimer.turnedDown(voteRequest);
         }
         return null;
     }

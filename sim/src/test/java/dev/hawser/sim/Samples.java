@@ -21,6 +21,7 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
@@ -35,6 +36,7 @@ import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
@@ -65,7 +67,9 @@ public final class Samples {
                 values.add(new Frame(world.cluster(), List.of(message)));
                 if (message instanceof Message.VoteResponse vote) {
                     values.add(new Frame(world.cluster(),
-                            List.of(new Message.VoteResponse(vote.shard(), vote.ballot(), vote.vote(), List.of(3)))));
+                            List.of(new Message.VoteResponse(vote.shard(), vote.ballot(), vote.vote(),
+                                    List.of(new ToldLoss(new LostDisk(3, 1, 2, 0, new byte[SigningKey.SIGNATURE_BYTES]),
+                                            4, 0))))));
                 }
                 if (message instanceof Message.Deltas deltas) {
                     values.addAll(deltas.deltas());

@@ -21,6 +21,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -169,10 +170,7 @@ public final class Gate {
             case Message.Entries entries -> checkBlock(from, entries);
             case Message.AnnounceTerm announce -> checkProof(announce.shard(), announce.proof());
             case Message.VoteRequest voteRequest -> checkVoteRequest(from, voteRequest);
-            case Message.VoteResponse voteResponse -> voteResponse.ballot().shard() != voteResponse.shard()
-                    ? Rejection.WRONG_SHARD
-                    : checkOwnSeal(from, voteResponse.vote().seal(),
-                            voteResponse.ballot().digest(membership.cluster(), voteResponse.vote().incarnation()));
+            case Message.VoteResponse voteResponse -> checkVoteResponse(from, voteResponse);
             case Message.CosignRequest ask -> ask.body().shard() != ask.shard() ? Rejection.WRONG_SHARD : null;
             case Message.Cosignature cosignature -> cosignature.body().shard() != cosignature.shard()
                     ? Rejection.WRONG_SHARD
@@ -418,6 +416,17 @@ public final class Gate {
         }
         Rejection rejection = checkLastPosition(voteRequest);
         return rejection != null || basis == null ? rejection : checkProof(voteRequest.shard(), basis);
+    }
+
+    private @Nullable Rejection checkVoteResponse(int from, Message.VoteResponse response) {
+        Rejection rejection = response.ballot().shard() != response.shard()
+                ? Rejection.WRONG_SHARD
+                : checkOwnSeal(from, response.vote().seal(),
+                        response.ballot().digest(membership.cluster(), response.vote().incarnation()));
+        for (ToldLoss told : response.lost()) {
+            rejection = rejection == null ? proofs.check(told.statement()) : rejection;
+        }
+        return rejection;
     }
 
     private boolean stands(int node, Ballot ballot) {

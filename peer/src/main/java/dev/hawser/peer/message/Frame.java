@@ -62,6 +62,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.MalformedException;
@@ -137,7 +138,7 @@ public record Frame(Hash cluster, List<Message> messages) {
                     .number(m.directoryVersion());
             case VoteResponse m when m.lost().isEmpty() -> m.vote().write(m.ballot().write(start(5, m, out)));
             case VoteResponse m ->
-                m.vote().write(m.ballot().write(start(72, m, out).list(m.lost(), (node, to) -> to.number(node))));
+                m.vote().write(m.ballot().write(start(72, m, out).list(m.lost(), ToldLoss::write)));
             case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
             case SealedResign m -> m.seal().write(start(84, m, out).number(m.term()).number(m.successor()));
             case Trial m -> out.u8(85).i64(m.sentAt()).bytes(m.padding());
@@ -212,7 +213,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 5 -> new VoteResponse(Shards.read(in), Ballot.read(in), Vote.read(in), List.of());
             case 72 -> {
                 int shard = Shards.read(in);
-                List<Integer> lost = in.list(2 * Shards.MAX_MEMBERS, WireReader::smallNumber);
+                List<ToldLoss> lost = in.list(2 * Shards.MAX_MEMBERS, ToldLoss::read);
                 WireReader.require(!lost.isEmpty(), "no lost member");
                 yield new VoteResponse(shard, Ballot.read(in), Vote.read(in), lost);
             }

@@ -21,6 +21,7 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.BitSet;
@@ -120,7 +121,7 @@ public sealed interface Message {
     }
 
     /** Answers a {@link VoteRequest}. From level 4, {@code lost} has the members that an operator has told this voter to go without. */
-    record VoteResponse(int shard, Ballot ballot, Vote vote, List<Integer> lost) implements ForShard {}
+    record VoteResponse(int shard, Ballot ballot, Vote vote, List<ToldLoss> lost) implements ForShard {}
 
     /** The sender denies the receiver its vote in this term, and has given it to {@code votedFor}, or 0. */
     record VoteRefusal(int shard, long term, int votedFor) implements ForShard {}

@@ -19,8 +19,10 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
@@ -185,7 +187,8 @@ public final class Liar implements Watcher {
         Incarnation incarnation = new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED);
         sent(boot, to, new Message.VoteResponse(batch.shard(), ballot,
                 new Vote(incarnation, liar.signer().seal(ballot.digest(world.cluster(), incarnation))),
-                List.of(dice.pick(world.history.configuration(batch.shard()).voters()))));
+                List.of(new ToldLoss(LostDisk.sign(world.cluster(), 0, world.keys.authority(0),
+                        dice.pick(world.history.configuration(batch.shard()).voters()), 1, 2), 0, 0))));
     }
 
     /** Of a recovery that only the liar has signed. */

@@ -4,6 +4,7 @@ import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
@@ -19,6 +20,7 @@ import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.ToldLoss;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
@@ -66,6 +68,18 @@ class LostMembersTest {
         s.run(SECOND);
     }
 
+    /** In a blackout, after which E stays down. */
+    private static void giveATheLongestLog(Stage s) {
+        s.commit(s.a);
+        s.isolate(s.a);
+        s.ask(s.a, s.newAppend());
+        s.e.cutPower();
+        s.network.heal();
+        restart(s.a, s.b, s.c, s.d);
+        s.run(3 * SECOND);
+        s.assume(s.last(s.a).index() > s.last(s.b).index());
+    }
+
     @Test
     void eachPowerCutThatFindsAMachineDeadNeedsAStatement() {
         Stage.play(s -> {
@@ -81,6 +95,21 @@ class LostMembersTest {
             assertNoLeader(s, s.a, s.b, s.c, s.e);
             declare(s, s.d);
             assertKept(s, y, s.a, s.b, s.c, s.e);
+        });
+    }
+
+    @Test
+    void aMemberWithTheLongestLogThatSleptThroughTheStatementIsElected() {
+        Stage.play(s -> {
+            giveATheLongestLog(s);
+            s.a.boot().pause(true);
+            s.run(3 * SECOND);
+            Stream.of(s.b, s.c, s.d).forEach(each -> s.operator.declareLost(s.e.node, each.boot()));
+            assertNoLeader(s, s.b, s.c, s.d);
+            s.a.boot().pause(false);
+            LogPosition longest = s.last(s.a);
+            s.commit(s.a, s.b, s.c, s.d);
+            assertTrue(s.replica(s.b).log().holds(longest));
         });
     }
 
@@ -232,6 +261,22 @@ class LostMembersTest {
             s.isolate(s.c, s.d);
             s.commit(s.a, s.b, s.e);
             assertTheOnlyCopyIsAwaited(s, twin, putBack);
+        });
+    }
+
+    /** A hears E, which the others do not. */
+    @Test
+    void aCandidateDoesNotBorrowAStatementThatItKnowsToHaveEnded() {
+        Stage.play(s -> {
+            giveATheLongestLog(s);
+            s.network.partition(List.of(s.e), List.of(s.b, s.c, s.d));
+            Stage.Dam dam = s.dam(Message.VoteRequest.class, s.e);
+            s.e.start();
+            s.run(3 * SECOND);
+            Stream.of(s.b, s.c, s.d).forEach(each -> s.operator.declareLost(s.e.node, each.boot()));
+            assertNoLeader(s, s.a, s.b, s.c, s.d);
+            dam.remove();
+            s.network.heal();
         });
     }
 
@@ -440,7 +485,7 @@ class LostMembersTest {
         });
     }
 
-    /** No seal covers the lost members in a vote, so nobody but the voter may deliver it. */
+    /** No seal covers the lost members in a vote, so nobody but the voter may deliver it. Each needs the authority's signature. */
     @Test
     void aMemberCannotAddLostMembersToAnothersVote() {
         Stage.play(s -> {
@@ -449,7 +494,9 @@ class LostMembersTest {
                     s.replica(s.a).log().configuration().electorate());
             Vote vote = s.forger.vote(s.b.signer(), ballot, new Incarnation(1, RecoveryStatus.UNVERIFIED));
             s.assertRejected(Rejection.BAD_SIGNATURE, s.d.signer(), s.c,
-                    new Message.VoteResponse(0, ballot, vote, List.of(s.e.node)));
+                    new Message.VoteResponse(0, ballot, vote, List.of(new ToldLoss(statement(s, 0), 0, 0))));
+            s.assertRejected(Rejection.BAD_SIGNATURE, s.b.signer(), s.c,
+                    new Message.VoteResponse(0, ballot, vote, List.of(new ToldLoss(statement(s, 1), 0, 0))));
         });
     }
 
