@@ -27,7 +27,7 @@ public final class Memtable {
         versions = new NewRows(Section.VERSIONS, capacity);
         heads = new NewRows(Section.HEADS, capacity);
         tenants = new NewTenants(keys, capacity);
-        names = new NewNames(Math.max(capacity / 2, Math.min(capacity, SMALL_ROWS)));
+        names = new NewNames(keys, Math.max(capacity / 2, Math.min(capacity, SMALL_ROWS)));
     }
 
     private Memtable(Memtable old) {
