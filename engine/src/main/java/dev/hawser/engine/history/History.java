@@ -46,7 +46,7 @@ public final class History implements StoreReads {
         throw new NeedsArchiveException();
     };
     private static final Shelf OUT_OF_REACH = new Shelf(_ -> {
-        throw new NotInMemoryException();
+        throw NotInMemoryException.create();
     }, (_, _) -> {});
 
     private final Histories shared;
@@ -216,7 +216,7 @@ public final class History implements StoreReads {
         if (store.lacksEvent(shard, eventKey.high(), eventKey.low(), index)) {
             return false;
         } else if (!readsDisk) {
-            throw new NotInMemoryException();
+            throw NotInMemoryException.create();
         }
         return store.findEvent(shard, eventKey) != 0;
     }

@@ -45,9 +45,14 @@ public final class SlowRequests {
             }
             answered.accept(reply);
             if (took >= slowNanos) {
-                log(took, () -> describe(request, reply));
+                log(took, request, reply);
             }
         };
+    }
+
+    /** Apart, since the first use of a lambda discards the compiled code around it, which would be that of every answer. */
+    private void log(long took, Request request, Reply reply) {
+        log(took, () -> describe(request, reply));
     }
 
     public long now() {

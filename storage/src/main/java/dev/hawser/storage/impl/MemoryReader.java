@@ -54,14 +54,14 @@ record MemoryReader(Catalog catalog, StoreReader reader, Index index, LogReader 
 
     private static <T> T found(@Nullable T value) {
         if (value == null) {
-            throw new NotInMemoryException();
+            throw NotInMemoryException.create();
         }
         return value;
     }
 
     private static void require(boolean found) {
         if (!found) {
-            throw new NotInMemoryException();
+            throw NotInMemoryException.create();
         }
     }
 }

@@ -159,7 +159,7 @@ final class TableSection {
         boolean inOnePage = at / Disk.Mapping.PAGE_BYTES == (at + length - 1) / Disk.Mapping.PAGE_BYTES;
         if (!(mayWait && inOnePage) && !mapping.isCached(at, length)) {
             if (!mayWait) {
-                throw new NotInMemoryException();
+                throw NotInMemoryException.create();
             }
             mapping.fetch(at, length);
         }
