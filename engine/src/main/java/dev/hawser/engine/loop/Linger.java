@@ -33,6 +33,11 @@ public final class Linger {
     private static final long STRAINED_MICROS = 20_000;
     /** The same on several cores: journal/one-cycle.md. */
     private static final long LARGE_STRAINED_MICROS = 3_600;
+    /**
+     * A small node's flush that holds so many entries costs little beside them, so a longer pause would only make callers
+     * wait: journal/one-core-capacity.md.
+     */
+    private static final double ENTRIES_WORTH_A_FLUSH = 150;
     /** Two readings of the machine's load. A host can take a core's room within a second. */
     private static final double ROOM_MEMORY_NANOS = 400e6;
 
@@ -101,12 +106,15 @@ public final class Linger {
         double least = Math.min(room, partnersRoom);
         double usual = (double) settings.maxLingerMicros();
         double longest = (double) strainedMicros(settings);
-        if (!settings.small() || now - throttledUntil < 0) {
-            return usual + MachineLoad.strain(least, AMPLE_ROOM, STRAIN_SPAN) * (longest - usual);
+        double shared = usual + MachineLoad.strain(least, AMPLE_ROOM, STRAIN_SPAN) * (longest - usual);
+        if (!settings.small()) {
+            return shared;
         }
-        double stretched = Math.min(longest, OWN_STRETCH * usual);
-        return usual + MachineLoad.strain(least, AMPLE_OWN_ROOM, AMPLE_OWN_ROOM - SCANT_OWN_ROOM) * (stretched - usual)
-                + MachineLoad.strain(least, LAST_OWN_ROOM, LAST_OWN_ROOM) * (longest - stretched);
+        double own = usual + MachineLoad.strain(least, AMPLE_OWN_ROOM, AMPLE_OWN_ROOM - SCANT_OWN_ROOM)
+                * (Math.min(longest, OWN_STRETCH * usual) - usual);
+        double worthwhile = Math.max(usual, ENTRIES_WORTH_A_FLUSH * 1e6 / rate);
+        double keepingUp = Math.min(worthwhile, now - throttledUntil < 0 ? shared : own);
+        return keepingUp + MachineLoad.strain(least, LAST_OWN_ROOM, LAST_OWN_ROOM) * (longest - keepingUp);
     }
 
     /** Whether a flush waits for its sync before it sends. That pays only if there are others' blocks to ack. */

@@ -74,6 +74,13 @@ class LingerTest {
     }
 
     @Test
+    void aPauseThatAlreadyGathersManyEntriesGrowsOnlyWhenNoRoomIsLeft() {
+        assertEquals(PAUSE_NANOS, afterASecond(4, true, 1600, new MachineLoad(1, 0.1, 0)).lingerNanos());
+        assertEquals(PAUSE_NANOS, afterASecond(4, true, 1600, new MachineLoad(1, 0.3, 0.1)).lingerNanos());
+        assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 1600, new MachineLoad(1, 0, 0.3)).lingerNanos());
+    }
+
+    @Test
     void aCompilerThatGivesWayIsNoReasonToWaitUnlessTheHostThrottles() {
         assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0, 0.5)).lingerNanos());
         assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.1, 0.5)).lingerNanos());
