@@ -61,7 +61,7 @@ public final class IndexFiles {
         this.secret = secret;
         mergeWidth = settings.mergeWidth();
         stepWords = settings.indexStepWords();
-        builders = new TableBuilder.Source(disk, state, secret);
+        builders = new TableBuilder.Source(disk, state, secret, settings.indexSyncWords());
         resident = new ResidentParts(disk, index, settings.residentIndexBytes());
         purges = new Purges(settings, this::areFree);
     }

@@ -27,8 +27,10 @@ final class TableBuilder {
         private final Disk disk;
         private final DiskState state;
         private final long secret;
+        private final int syncWords;
 
-        Source(Disk disk, DiskState state, long secret) {
+        Source(Disk disk, DiskState state, long secret, int syncWords) {
+            this.syncWords = syncWords;
             this.disk = disk;
             this.state = state;
             this.secret = secret;
@@ -42,13 +44,14 @@ final class TableBuilder {
             if (!state.hasRoomFor(layout.fileBytes())) {
                 throw new Disk.FullException("no room for " + layout.name());
             }
-            return new TableBuilder(disk, layout, secret, source);
+            return new TableBuilder(this, layout, source);
         }
     }
 
     final TableLayout layout;
     private final Disk disk;
     private final long secret;
+    private final int syncWords;
     private final Function<Section, Rows> source;
     private final Disk.Output output;
     private final Parity.Writer parity;
@@ -56,12 +59,13 @@ final class TableBuilder {
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
     private long steps;
+    private int unsyncedWords;
 
-    private TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source)
-            throws IOException {
-        this.disk = disk;
+    private TableBuilder(Source folder, TableLayout layout, Function<Section, Rows> source) throws IOException {
+        disk = folder.disk;
+        secret = folder.secret;
+        syncWords = folder.syncWords;
         this.layout = layout;
-        this.secret = secret;
         this.source = source;
         sections = layout.sections().iterator();
         output = disk.open(layout.name(), Disk.Access.CACHED);
@@ -102,7 +106,11 @@ final class TableBuilder {
             }
         }
         // A large burst of dirty pages would delay the log's own syncs.
-        output.sync();
+        unsyncedWords += words;
+        if (unsyncedWords >= syncWords) {
+            unsyncedWords = 0;
+            output.sync();
+        }
         return false;
     }
 
