@@ -94,9 +94,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(sharedFlags("common"));
         command.addAll(sharedFlags("node"));
-        if (cores >= ROOMY_CORES * processes()) {
-            command.addAll(sharedFlags("node-roomy"));
-        }
+        command.addAll(sharedFlags(cores >= ROOMY_CORES * processes() ? "node-roomy" : "node-tight"));
         command.addAll(List.of("-Xmx" + heapMib() + "m", "-XX:ActiveProcessorCount=" + coresPerProcess()));
         // Sizes that follow from our heap do not fit one that the user has chosen.
         boolean ourHeap = options.stream().noneMatch(option -> option.startsWith("-Xmx"));

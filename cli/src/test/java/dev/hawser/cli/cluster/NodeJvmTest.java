@@ -35,6 +35,12 @@ class NodeJvmTest {
     }
 
     @Test
+    void theOthersKeepTheirCompilationsShortAsTheLaunchersNodesDo() {
+        assertTrue(new NodeJvm(128 * GIB, 1, 5, 1).command(List.of()).contains("-XX:MaxInlineLevel=8"));
+        assertEquals(-1, new NodeJvm(128 * GIB, 32, 5, 1).command(List.of()).indexOf("-XX:MaxInlineLevel=8"));
+    }
+
+    @Test
     void aChosenHeapIsNotGivenTheYoungGenerationOfALargerOne() {
         NodeJvm jvm = new NodeJvm(128 * GIB, 32, 5, 1);
         assertTrue(jvm.command(List.of()).contains("-XX:NewSize=1638m"));
