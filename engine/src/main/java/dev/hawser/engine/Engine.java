@@ -24,7 +24,6 @@ import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
-import dev.hawser.engine.loop.Slices;
 import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.recovery.DirectoryRewind;
@@ -402,7 +401,12 @@ public final class Engine {
 
     /** A new one, for a thread of the caller's own. */
     public PositionLags positionLags() {
-        return new PositionLags(shards, loop.store, wanted -> new Slices(loop, Urgency.UPKEEP, wanted));
+        return new PositionLags(shards, loop.store);
+    }
+
+    /** See {@link Loop#afterPaying}. */
+    public void afterPaying(Urgency urgency, long nanos, Runnable next) {
+        loop.afterPaying(urgency, nanos, next);
     }
 
     /** For reading what may be archived. */

@@ -146,7 +146,7 @@ public final class Node implements NodeContext, AutoCloseable {
             traffic = new TrafficMeter(parts.latencies(), () -> Stream.of(ErrorCode.values())
                     .filter(code -> code.isPassing() && code != ErrorCode.MISROUTED)
                     .mapToLong(wiring.engine.counters()::refused).sum(), System::nanoTime);
-            lag = new LagWatch(wiring.engine.positionLags());
+            lag = new LagWatch(wiring.engine);
             onClose(lag);
             slowRequests = new SlowRequests(config.slowRequest(), System::nanoTime, alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);

@@ -96,6 +96,17 @@ public final class Loop extends LoopView {
         }));
     }
 
+    /** From any thread: charges the budget for work that was done there, and runs {@code next} when more may follow. */
+    public void afterPaying(Urgency urgency, long nanos, Runnable next) {
+        post(() -> {
+            budget.charge(urgency, nanos);
+            budget.await(urgency, () -> {
+                next.run();
+                return 0;
+            });
+        });
+    }
+
     /**
      * Offloads a slice whose turn has come, and returns a deposit for it. That is given back when {@code then} hears
      * what the work cost.

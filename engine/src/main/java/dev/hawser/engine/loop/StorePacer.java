@@ -14,14 +14,7 @@ public record StorePacer(Loop loop) implements Pacer {
         long nanos = loop.platform.nanos() - began;
         if (worked) {
             // The log's syncs wait behind such a step however many cores are idle, so it costs them all.
-            long cost = (long) (nanos * Math.max(1, loop.settings.cores()));
-            loop.post(() -> {
-                loop.budget.charge(urgency, cost);
-                loop.budget.await(urgency, () -> {
-                    next.run();
-                    return 0;
-                });
-            });
+            loop.afterPaying(urgency, (long) (nanos * Math.max(1, loop.settings.cores())), next);
         }
         return worked;
     }

@@ -9,7 +9,6 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
-import dev.hawser.engine.loop.Slices;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Payer;
@@ -58,30 +57,26 @@ public final class PositionLags {
     private final LoopView loop;
     private final ShardsView shards;
     private final Store store;
-    private final Function<BooleanSupplier, Slices> pacing;
     /** Until a position moves, the same event waits for it. That may be only in the archive by now. */
     private Map<Save, Search> known = Map.of();
     private int furtherPages;
 
-    public PositionLags(ShardsView shards, Store store, Function<BooleanSupplier, Slices> pacing) {
-        this.pacing = pacing;
+    public PositionLags(ShardsView shards, Store store) {
         this.shards = shards;
         this.store = store;
         loop = shards.loop();
     }
 
-    /** Looks at every position, under the budget, while {@code goesOn}. */
+    /** Looks at every position, while {@code goesOn}. */
     public List<Behind> survey(BooleanSupplier goesOn) {
         Map<Save, Search> found = new HashMap<>();
-        try (Slices slices = pacing.apply(goesOn)) {
-            for (Tenant tenant : loop.directory.tenants()) {
-                for (int id : tenant.shards().shards()) {
-                    HostedShard shard = shards.get(id);
-                    // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
-                    if (shard != null && slices.mayGoOn() && shard.isAnswering()
-                            && (tenant.shards().width() > 1 || shard.redirection() == null)) {
-                        survey(tenant, id, found);
-                    }
+        for (Tenant tenant : loop.directory.tenants()) {
+            for (int id : tenant.shards().shards()) {
+                HostedShard shard = shards.get(id);
+                // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
+                if (shard != null && shard.isAnswering() && goesOn.getAsBoolean()
+                        && (tenant.shards().width() > 1 || shard.redirection() == null)) {
+                    survey(tenant, id, found);
                 }
             }
         }

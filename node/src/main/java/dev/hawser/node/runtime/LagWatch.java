@@ -1,7 +1,9 @@
 package dev.hawser.node.runtime;
 
 import dev.hawser.admin.PositionLag;
+import dev.hawser.engine.Engine;
 import dev.hawser.engine.requests.PositionLags;
+import dev.hawser.protocol.Urgency;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +15,16 @@ public final class LagWatch implements AutoCloseable {
     private static final int REST = 100;
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    private final Engine engine;
     private final PositionLags positions;
     private volatile List<PositionLag> worst = List.of();
     private volatile long dueAt = System.nanoTime();
     private volatile boolean closed;
     private @Nullable Thread surveyor;
 
-    public LagWatch(PositionLags positions) {
-        this.positions = positions;
+    public LagWatch(Engine engine) {
+        this.engine = engine;
+        positions = engine.positionLags();
     }
 
     public synchronized void tick() {
@@ -34,11 +38,14 @@ public final class LagWatch implements AutoCloseable {
         return withNames ? worst : PositionLag.worst(worst.stream().map(lag -> new PositionLag("", lag.seconds())));
     }
 
-    private void survey() {
+    /** Surveys now, on this thread, under the budget. */
+    public void survey() {
         long began = System.nanoTime();
         long now = System.currentTimeMillis();
-        worst = PositionLag.worst(positions.survey(() -> !closed).stream()
-                .map(behind -> new PositionLag(behind.tenant(), (now - behind.unreadMillis()) / 1000)));
+        try (Slices slices = new Slices(engine, Urgency.UPKEEP, () -> !closed)) {
+            worst = PositionLag.worst(positions.survey(slices::mayGoOn).stream()
+                    .map(behind -> new PositionLag(behind.tenant(), (now - behind.unreadMillis()) / 1000)));
+        }
         dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * (System.nanoTime() - began));
     }
 

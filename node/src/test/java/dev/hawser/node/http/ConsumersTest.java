@@ -28,6 +28,7 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.node.Await;
+import dev.hawser.node.runtime.LagWatch;
 import dev.hawser.protocol.group.Roster;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -103,12 +104,12 @@ class ConsumersTest {
     void theBudgetPaysForASurvey() {
         tenant("surveyed", 64);
         Engine engine = cluster.nodes.node(1).engine();
-        PositionLags lags = engine.positionLags();
+        LagWatch watch = new LagWatch(engine);
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long work = Duration.ofSeconds(1).toNanos();
         long paid = engine.counters().get(Counters.Kind.BACKGROUND_NANOS);
         for (long began = threads.getCurrentThreadCpuTime(); threads.getCurrentThreadCpuTime() - began < work;) {
-            behind(lags, "surveyed");
+            watch.survey();
         }
         Await.until("it is charged", () -> engine.counters().get(Counters.Kind.BACKGROUND_NANOS) - paid > work / 2);
     }

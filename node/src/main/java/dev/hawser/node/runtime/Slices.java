@@ -1,37 +1,38 @@
-package dev.hawser.engine.loop;
+package dev.hawser.node.runtime;
 
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.loop.Budget;
 import dev.hawser.protocol.Urgency;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Cuts one long job, which has a thread of its own, into slices that the {@link Budget} pays for. */
-public final class Slices implements AutoCloseable {
+final class Slices implements AutoCloseable {
     /** A loop that has stopped gives no turn. */
     private static final long LOOK_MILLIS = 100;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private final Loop loop;
+    private final Engine engine;
     private final Urgency urgency;
     private final BooleanSupplier wanted;
     private final Semaphore turn = new Semaphore(0);
     private long paidThrough;
 
     /** On the job's thread. */
-    public Slices(Loop loop, Urgency urgency, BooleanSupplier wanted) {
-        this.loop = loop;
+    Slices(Engine engine, Urgency urgency, BooleanSupplier wanted) {
+        this.engine = engine;
         this.urgency = urgency;
         this.wanted = wanted;
-        paidThrough = loop.platform.cpuNanos();
+        paidThrough = THREADS.getCurrentThreadCpuTime();
     }
 
     /** Call between small steps. It waits for the next turn once a slice is spent, and returns whether the job is still wanted. */
-    public boolean mayGoOn() {
-        if (loop.platform.cpuNanos() - paidThrough >= Budget.SLICE_NANOS) {
+    boolean mayGoOn() {
+        if (THREADS.getCurrentThreadCpuTime() - paidThrough >= Budget.SLICE_NANOS) {
             pay();
-            loop.post(() -> loop.budget.await(urgency, () -> {
-                turn.release();
-                return 0;
-            }));
             return awaitTurn();
         }
         return wanted.getAsBoolean();
@@ -51,9 +52,9 @@ public final class Slices implements AutoCloseable {
     }
 
     private void pay() {
-        long cost = loop.platform.cpuNanos() - paidThrough;
+        long cost = THREADS.getCurrentThreadCpuTime() - paidThrough;
         paidThrough += cost;
-        loop.post(() -> loop.budget.charge(urgency, cost));
+        engine.afterPaying(urgency, cost, turn::release);
     }
 
     @Override
