@@ -44,7 +44,7 @@ public final class FolderStore implements ObjectStore {
             """.getBytes(StandardCharsets.UTF_8);
     /** Listings leave out names that begin so: uploads under way, and a file server's own folders. */
     private static final String HIDDEN = ".";
-    private static final int COPY_BYTES = 1 << 18;
+    private static final int COPY_BYTES = 1 << 17;
     /** Each item of a listing may take a round trip to a file server, and most callers want only the first few. */
     private static final int FEWEST_ITEMS = 100;
     /** Every page reads its folder's names again, so a long folder is listed in about so many. */

@@ -21,6 +21,8 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
     private static final int MOST_WINDOW_BYTES = 4 << 20;
     /** Pages that are no further apart are fetched with one request. */
     private static final int GAP_BYTES = 16 << 10;
+    /** A one-core node frees any array of 256 KiB only in a full collection. */
+    private static final int SMALL_ARRAY_BYTES = 255 << 10;
 
     /** A page as it is cached, which can be many times its stored size. */
     public interface Decoded {
@@ -95,7 +97,7 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
         if (pages.isEmpty()) {
             return;
         }
-        List<List<PageRef>> groups = neighbours(pages, Integer.MAX_VALUE);
+        List<List<PageRef>> groups = neighbours(pages, SMALL_ARRAY_BYTES);
         Iterator<byte[]> read = source.readAll(groups.stream().map(PageReader::extentOf).toList()).iterator();
         for (List<PageRef> group : groups) {
             byte[] bytes = read.next();

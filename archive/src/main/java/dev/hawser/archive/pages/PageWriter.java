@@ -14,9 +14,11 @@ public final class PageWriter {
     /** What the writers of one base share. */
     private static final class Series {
         final List<PageRef> written = new ArrayList<>();
+        final ObjectBuffers buffers;
         ObjectId next;
 
-        Series(ObjectId first) {
+        Series(ObjectId first, ObjectBuffers buffers) {
+            this.buffers = buffers;
             next = first;
         }
 
@@ -30,24 +32,25 @@ public final class PageWriter {
     private final ShardObjects objects;
     private final boolean uploads;
     private final Series series;
-    private final WireWriter out = new WireWriter();
+    private final WireWriter out;
     private final List<PageRef> unflushed = new ArrayList<>();
     /** Null between two objects. */
     private @Nullable ObjectId object;
 
-    public PageWriter(ShardObjects objects, ObjectId first, boolean uploads) {
-        this(objects, new Series(first), uploads);
+    public PageWriter(ShardObjects objects, ObjectId first, boolean uploads, ObjectBuffers buffers) {
+        this(objects, new Series(first, buffers), uploads, buffers.first);
     }
 
-    private PageWriter(ShardObjects objects, Series series, boolean uploads) {
+    private PageWriter(ShardObjects objects, Series series, boolean uploads, WireWriter out) {
+        this.out = out.reset();
         this.objects = objects;
         this.uploads = uploads;
         this.series = series;
     }
 
-    /** For pages of the same base that are to lie in other objects. */
+    /** For pages of the same base that are to lie in other objects. The last such writer must have been flushed. */
     public PageWriter beside() {
-        return new PageWriter(objects, series, uploads);
+        return new PageWriter(objects, series, uploads, series.buffers.beside);
     }
 
     /** Of the same store, with no cache. */
@@ -78,7 +81,7 @@ public final class PageWriter {
         if (uploads) {
             objects.put(name, content, length);
         }
-        objects.require(name, content, length);
+        series.buffers.require(objects, name, content, length);
     }
 
     /** Ends the present object, and returns all those since the last call. */

@@ -100,8 +100,9 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
     }
 
     /** Throws unless the object begins with these bytes. Nothing can ever refer to what may follow them. */
-    public void require(String name, byte[] bytes, int length) {
-        if (!Arrays.equals(store.get(name, 0, length), 0, length, bytes, 0, length)) {
+    void require(String name, byte[] bytes, int length, byte[] scratch) {
+        store.getAll(List.of(new ObjectStore.Part(name, 0, length)), scratch);
+        if (!Arrays.equals(scratch, 0, length, bytes, 0, length)) {
             throw StoreException.wrong(name, "it is not what was to be stored");
         }
     }

@@ -56,8 +56,9 @@ public final class BaseBuilder {
         this.objects = objects;
         this.previous = previous;
         this.volume = volume;
-        pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads);
-        rows = new VolumeRows(objects, previous, verifies);
+        pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads,
+                buffer.tables);
+        rows = new VolumeRows(objects, previous, verifies, buffer.indexRows);
         scan = volume.isByTenant()
                 ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;

@@ -5,6 +5,7 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.volume.BodyPage;
 import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.Links;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.TenantVolume;
 import dev.hawser.archive.volume.Volume;
@@ -41,7 +42,7 @@ final class TenantScan {
     private final VolumeBuffer buffer;
     private final long first;
     private final BodyLayout layout = new BodyLayout();
-    private final List<ChainPage.Link> links = new ArrayList<>();
+    private final Links links;
     /** The places among the links of the entries that are yet to be found. */
     private final BitSet awaited = new BitSet();
     private final Map<Span, TenantRow> spans = new HashMap<>();
@@ -61,6 +62,8 @@ final class TenantScan {
         this.stored = stored;
         this.rows = rows;
         this.buffer = buffer;
+        links = buffer.links;
+        links.clear();
         first = rows.end.index() + 1;
     }
 
@@ -120,6 +123,7 @@ final class TenantScan {
         weigh(page.heapBytes());
         for (ChainPage.Link link : page.links()) {
             Header header = link.header();
+            WireReader.require(header.shard() == objects.shard(), "its chain is another shard's");
             rows.follow(link.position(), header.previous());
             if (link.seal() != null) {
                 rows.endStretch(new SignedHead(header, link.seal()));
@@ -141,7 +145,7 @@ final class TenantScan {
         Id128 tenant = stored.owners().get(object - 1);
         int bytes = 0;
         for (int entry = 0; entry < page.size(); entry++) {
-            ChainPage.Link link = check(page, entry, id);
+            Links.Expected link = check(page, entry, id);
             tenant = tenant.equals(Id128.ZERO) ? link.owner() : tenant;
             WireReader.require(link.owner().equals(tenant), "an entry lies among another tenant's");
             addEntry(page.array(), page.index(entry), id);
@@ -159,20 +163,19 @@ final class TenantScan {
     }
 
     /** Leaves the entry in {@link #layout}. */
-    private ChainPage.Link check(BodyPage page, int entry, PageRow.Id id) {
+    private Links.Expected check(BodyPage page, int entry, PageRow.Id id) {
         long at = page.index(entry) - first;
         WireReader.require(at >= 0 && at < links.size() && awaited.get((int) at), "it has an entry too many");
         awaited.clear((int) at);
-        ChainPage.Link link = links.get((int) at);
-        Header header = link.header();
+        Links.Expected link = links.get((int) at);
         WireReader in = page.reader(entry);
         WireReader.require(
-                Shards.read(in) == header.shard() && in.number() == header.term() && in.number() == header.index()
-                        && Hash.read(in).equals(header.previous()) && link.page() == id.number(),
+                Shards.read(in) == objects.shard() && in.number() == link.term() && in.number() == first + at
+                        && Hash.read(in).equals(link.previous()) && link.page() == id.number(),
                 "an entry is not where its chain says");
         layout.read(in.u8(), in);
         WireReader.require(!in.hasMore() && layout.tenantId().equals(link.owner())
-                && layout.digest(page.array()).equals(header.bodyDigest()), "an entry is not that of its chain");
+                && layout.digest(page.array()).equals(link.bodyDigest()), "an entry is not that of its chain");
         return link;
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.table.Row;
+import dev.hawser.archive.table.RowBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers what a base and its tables will say of a volume. */
 final class VolumeRows {
     private final BiPredicate<Seal, Hash> verifies;
-    private final List<Row> indexRows = new ArrayList<>();
+    private final RowBuffer indexRows;
     private final List<Row> headRows = new ArrayList<>();
     private final Map<Id128, StreamHead> heads = new HashMap<>();
     private final WireWriter value = new WireWriter();
@@ -37,7 +38,9 @@ final class VolumeRows {
     long events;
     long timeMillis;
 
-    VolumeRows(ShardObjects objects, @Nullable Base previous, BiPredicate<Seal, Hash> verifies) {
+    VolumeRows(ShardObjects objects, @Nullable Base previous, BiPredicate<Seal, Hash> verifies, RowBuffer indexRows) {
+        this.indexRows = indexRows;
+        indexRows.clear();
         this.verifies = verifies;
         end = previous == null ? LogPosition.origin(objects.cluster(), objects.shard()) : previous.end();
         control = previous == null ? null : previous.control();
@@ -88,8 +91,7 @@ final class VolumeRows {
     }
 
     List<Row> index() {
-        indexRows.sort(null);
-        return indexRows;
+        return indexRows.sorted();
     }
 
     List<Row> heads() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one level of a table from a key on, in order. It fetches many pages at a time, and caches none. */
 final class TableScan implements Iterator<Row> {
-    private static final int LEAF_BATCH_BYTES = 512 << 10;
+    private static final int LEAF_BATCH_BYTES = 496 << 10;
     private static final int BRANCH_BATCH_BYTES = 128 << 10;
 
     private final PageReader pages;

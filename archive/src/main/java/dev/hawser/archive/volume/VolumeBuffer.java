@@ -1,8 +1,10 @@
 package dev.hawser.archive.volume;
 
+import dev.hawser.archive.pages.ObjectBuffers;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.table.RowBuffer;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -19,6 +21,9 @@ public final class VolumeBuffer {
     /** An object that has been checked, and if it is one of bodies, its pages. */
     public record Fetched(byte[] array, int start, int length, List<PageRef> bodyPages) {}
 
+    public final Links links = new Links();
+    public final RowBuffer indexRows = new RowBuffer();
+    public final ObjectBuffers tables = new ObjectBuffers();
     /** For the objects that are uploaded together. */
     final WireWriter uploads = new WireWriter();
     private byte[] bytes = {};

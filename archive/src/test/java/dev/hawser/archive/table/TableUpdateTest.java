@@ -3,6 +3,7 @@ package dev.hawser.archive.table;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.pages.ObjectBuffers;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.PageWriter;
@@ -36,7 +37,7 @@ class TableUpdateTest {
         List<Row> rows = Stream.generate(() -> new Row(new WireWriter().i64(random.nextLong()).toBytes(), new byte[40]))
                 .limit(count).sorted().toList();
         all.addAll(rows);
-        PageWriter out = new PageWriter(objects, new ObjectId(all.size(), 1), true);
+        PageWriter out = new PageWriter(objects, new ObjectId(all.size(), 1), true, new ObjectBuffers());
         TableUpdate update = new TableUpdate(KIND, new TableUpdate.Pace(MOST_ROWS, true), tables, merges, rows,
                 all.size(), out);
         for (boolean done = false; !done;) {

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Counts the live rows of some tables in short steps, so that what replaces them needs room for no others. */
 final class LiveCount {
+    /** A one-core node frees arrays of twice this size only in a full collection. */
+    private static final int MOST_WORDS = 16 << 10;
+
     final List<IndexTable> tables;
     final LiveRows live;
     private final long[] rows = new long[Section.ALL.size()];
@@ -22,13 +25,16 @@ final class LiveCount {
         List<Section> sections = tables.getFirst().layout.kind().sections();
         Section section = sections.get(place % sections.size());
         TableSection source = tables.get(place / sections.size()).section(section);
-        long[] groups = source.roomForGroups(Math.ceilDiv(words, TableLayout.GROUP_ROWS * section.words));
-        int count = source.readInOrder(read, groups);
-        for (int row = 0; row < count; row++) {
-            rows[section.ordinal()] += live.test(section, groups,
-                    (int) TableLayout.rowOffset(row, section.words) / Long.BYTES) ? 1 : 0;
+        long[] groups = source
+                .roomForGroups(Math.ceilDiv(Math.min(words, MOST_WORDS), TableLayout.GROUP_ROWS * section.words));
+        for (long until = Math.min(source.rows(), read + Math.ceilDiv(words, section.words)); read < until;) {
+            int count = source.readInOrder(read, groups);
+            for (int row = 0; row < count; row++) {
+                rows[section.ordinal()] += live.test(section, groups,
+                        (int) TableLayout.rowOffset(row, section.words) / Long.BYTES) ? 1 : 0;
+            }
+            read += count;
         }
-        read += count;
         if (read == source.rows()) {
             place++;
             read = 0;
