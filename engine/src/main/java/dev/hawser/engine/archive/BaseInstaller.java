@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** Gives replicas their bases: to trim what they have, or to start past what they lack. Nothing else shortens a log. */
 final class BaseInstaller {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Each base takes room, so on a full disk the next waits this long for the last to be written. */
+    private static final int STUCK_SECONDS = 10;
 
     private final ShardSet set;
     private final Loop loop;
@@ -56,6 +58,7 @@ final class BaseInstaller {
     private long mostLeafBytes;
     /** Bases and drops that a crash could still undo, which would need their old heads again. */
     private int unsynced;
+    private int unsyncedSeconds;
 
     BaseInstaller(ShardSet set, Publisher publisher, LostObjects lostObjects, ReadBackIndex readBack, Lanes lanes) {
         this.set = set;
@@ -197,6 +200,7 @@ final class BaseInstaller {
         unsynced++;
         set.host.afterSync(() -> {
             unsynced--;
+            unsyncedSeconds = 0;
             sweepWhenIdle();
         });
     }
@@ -220,10 +224,10 @@ final class BaseInstaller {
         return stored == null ? Set.of() : Set.copyOf(stored.base().kept(set.histories.headsBudget.mostLeafBytes()));
     }
 
-    /** All that is stored must be archived in the end, as it must be indexed, so it has the same urgency. */
+    /** Not with the urgency of the index, whose steps pay for their waits too, and can use up its whole share. */
     private void start(Lane lane, boolean afterSweep, HostedShard shard, HeadsCopy copy, Supplier<@Nullable Base> job,
             Consumer<@Nullable Base> then) {
-        Runnable begin = () -> lane.<Base>run(shard.id, Urgency.INDEX, job, () -> !shard.isDropped(), base -> {
+        Runnable begin = () -> lane.<Base>run(shard.id, Urgency.ARCHIVE, job, () -> !shard.isDropped(), base -> {
             sweepDue = true;
             then.accept(base);
             if (!copy.isWhole()) {
@@ -239,17 +243,21 @@ final class BaseInstaller {
     }
 
     private void sweepWhenIdle() {
-        List<Runnable> waiting = held;
-        if (waiting != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()
+        if (held != null && !sweeping && unsynced == 0 && lanes.trims.isIdle() && lanes.offers.isIdle()
                 && peers.isIdle()) {
             sweeping = true;
             loop.offload(this::sweep, swept -> {
                 sweeping = false;
                 sweepDue = !swept;
-                held = null;
-                waiting.forEach(Runnable::run);
+                release();
             });
         }
+    }
+
+    private void release() {
+        List<Runnable> waiting = held == null ? List.of() : held;
+        held = null;
+        waiting.forEach(Runnable::run);
     }
 
     void eachSecond(boolean droppedAny) {
@@ -261,7 +269,12 @@ final class BaseInstaller {
         if (droppedAny) {
             sweepAfterSync();
         }
-        if (held == null && (sweepDue || droppedAny)) {
+        sweepDue |= droppedAny;
+        if (unsynced > 0 && !sweeping && ++unsyncedSeconds >= STUCK_SECONDS) {
+            // A full disk may write nothing until a later base frees a segment.
+            unsyncedSeconds = 0;
+            release();
+        } else if (held == null && sweepDue) {
             held = new ArrayList<>();
         }
         sweepWhenIdle();

@@ -125,7 +125,7 @@ final class ReadBackPass {
         }
         progress.running = true;
         Reading reading = new Reading(new Certified(newest, shard.committed()), after, searchAfter(progress));
-        shared.lane.<Certified>run(shard.id, progress.needed > after ? Urgency.INDEX : Urgency.MOVE,
+        shared.lane.<Certified>run(shard.id, progress.needed > after ? Urgency.ARCHIVE : Urgency.MOVE,
                 shared.lostObjects.<Certified>watching(shard.id, reading, () -> after + 1),
                 () -> !shard.isDropped() && progress.equals(byShard.get(shard)), read -> {
                     progress.running = false;
@@ -167,7 +167,7 @@ final class ReadBackPass {
         Progress progress = progress(shard);
         Certified latest = new Certified(newest, shard.committed());
         long searched = searchAfter(progress);
-        loop.offload(Urgency.INDEX, () -> latest.firstSoundThrough(loop.store, end, searched), found -> {
+        loop.offload(Urgency.ARCHIVE, () -> latest.firstSoundThrough(loop.store, end, searched), found -> {
             if (!progress.equals(byShard.get(shard))) {
                 return;
             }

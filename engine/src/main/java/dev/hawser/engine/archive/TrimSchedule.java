@@ -114,7 +114,7 @@ final class TrimSchedule {
                     .toList();
             lookedThrough = next.size() < SHARDS_A_SECOND ? Shards.DIRECTORY : next.getLast().id;
             looking = true;
-            loop.offload(Urgency.INDEX, () -> {
+            loop.offload(Urgency.ARCHIVE, () -> {
                 set.histories.headsBudget.review();
                 return next;
             }, shards -> consider(shards, () -> looking = false));
@@ -125,7 +125,7 @@ final class TrimSchedule {
         List<Asked> asked = shards.stream().filter(shard -> shard.equals(set.get(shard.id)))
                 .map(shard -> new Asked(shard, trimmable(shard), readBack.trimmableThrough(shard)))
                 .toList();
-        loop.offload(Urgency.INDEX, () -> judge(asked), verdicts -> {
+        loop.offload(Urgency.ARCHIVE, () -> judge(asked), verdicts -> {
             judged.run();
             verdicts.forEach(this::act);
         });

@@ -51,6 +51,7 @@ public final class WatchedStore implements Store {
     private final World world;
     private final Boot boot;
     private final Store store;
+    private Pacer pacer = Pacer.NONE;
     private final Map<Integer, SavedReplica> recovered;
     private final Map<Integer, Shadow> shadows = new TreeMap<>();
     private long entriesViewed;
@@ -271,8 +272,13 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void paceWith(Pacer pacer) {
-        store.paceWith(pacer);
+    public void paceWith(Pacer chosen) {
+        pacer = chosen;
+        store.paceWith(chosen);
+    }
+
+    public Pacer pacer() {
+        return pacer;
     }
 
     @Override

@@ -8,9 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.LeaderZones;
+import dev.hawser.engine.loop.Budget;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -60,6 +63,25 @@ class BudgetTest {
     private static void leaveIdle(Stage s, double idle, Machine... machines) {
         Stream.of(machines).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES, idle, 0)));
         s.run(4 * SECOND);
+    }
+
+    /** The store's steps pay for their waits, which on a busy machine are long. */
+    @Test
+    void trimsKeepUpWhileTheIndexTakesAllOfItsShare() {
+        Archiving.play(s -> {
+            List<Machine> members = Archiving.members(s);
+            Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(20);
+            members.forEach(member -> member.reportLoad(() -> new MachineLoad(1, 0, 0)));
+            s.run(4 * SECOND);
+            for (Machine member : members) {
+                Budget budget = ((StorePacer) member.boot().store().pacer()).loop().budget;
+                IntStream.range(0, 60).forEach(_ -> budget.await(Urgency.INDEX, () -> 50_000_000));
+            }
+            long committed = s.committed(s.leader(members));
+            s.within(20 * SECOND, "all have trimmed",
+                    () -> members.stream().allMatch(member -> Archiving.trimmed(member) >= committed));
+            traffic.stop();
+        });
     }
 
     private static long spent(Machine machine) {

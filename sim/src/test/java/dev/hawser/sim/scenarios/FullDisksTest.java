@@ -23,9 +23,11 @@ import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Full disks empty by themselves once the archive has their entries. Nothing is lost meanwhile. */
@@ -66,13 +68,7 @@ class FullDisksTest {
             }
             Reply.Appended x = commit(s, s.newAppend());
             List<Machine> full = filling == 3 ? members(s) : followers(s).subList(0, filling);
-            full.forEach(each -> each.disk.setCapacity(each.disk.usedBytes()));
-            for (int order = 0, unwritten = 0; unwritten < 2; order++) {
-                List<Long> before = synced(full);
-                s.operator.createTenant("late-" + order, 1, _ -> {});
-                s.run(2 * SECOND);
-                unwritten = synced(full).equals(before) ? unwritten + 1 : 0;
-            }
+            fillUntilNothingIsWritten(s, full);
             if (fallsBehind) {
                 x = commit(s, s.newAppend());
             }
@@ -84,6 +80,16 @@ class FullDisksTest {
                 assertEquals(x.version(), s.read(each, x.token()).head());
             }
         });
+    }
+
+    private static void fillUntilNothingIsWritten(Stage s, List<Machine> full) {
+        full.forEach(each -> each.disk.setCapacity(each.disk.usedBytes()));
+        for (int order = 0, unwritten = 0; unwritten < 2; order++) {
+            List<Long> before = synced(full);
+            s.operator.createTenant("late-" + order, 1, _ -> {});
+            s.run(2 * SECOND);
+            unwritten = synced(full).equals(before) ? unwritten + 1 : 0;
+        }
     }
 
     private static List<Long> synced(List<Machine> machines) {
@@ -131,8 +137,7 @@ class FullDisksTest {
 
             s.world.archive.heal();
             archivist.flushAll();
-            s.within(120 * SECOND, "it has room, and has caught up",
-                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
+            awaitRoom(s, small);
             assertEquals(0, trimmed(leader));
             small.disk.setCapacity(Long.MAX_VALUE);
         });
@@ -191,10 +196,51 @@ class FullDisksTest {
 
             s.world.archive.heal();
             archivist.flushAll();
-            s.within(120 * SECOND, "it has room, and has caught up",
-                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
+            awaitRoom(s, small);
             small.disk.setCapacity(Long.MAX_VALUE);
         });
+    }
+
+    /** They take all of the last reserve, which the first compaction needed. */
+    @Test
+    void aMemberWithOrdersQueuedBeforeItsBaseEmptiesByItself() {
+        playQueuedOrders(10, FullDisksTest::awaitRoom);
+    }
+
+    @Test
+    void k14AMemberThatHasQueuedMoreThanItsReservesHoldTrimsButStaysFull() {
+        playQueuedOrders(32, (s, small) -> KnownBug.shows("it has room", () -> awaitRoom(s, small)));
+    }
+
+    /** The member's first base frees nothing, so it is not written until a later one does. */
+    private static void playQueuedOrders(int orders, BiConsumer<Stage, Machine> then) {
+        playKeeping((s, archivist) -> {
+            commit(s, s.newAppend());
+            archivist.flushAll();
+            Stage.Dam requests = s.dam((_, _, message) -> message instanceof Message.CertifyRequest);
+            s.world.archive.set(Fault.DOWN, 1);
+            IntStream.range(0, 300).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 20)));
+            Machine small = followers(s).getFirst();
+            fillUntilNothingIsWritten(s, List.of(small));
+            for (int order = 0; order < orders; order++) {
+                s.operator.createTenant("queued-" + order, 1, _ -> {});
+                s.run(2 * SECOND);
+            }
+            commit(s, s.newAppend());
+
+            s.world.archive.heal();
+            s.within(60 * SECOND, "it trims", () -> trimmed(small) > 0);
+            s.run(3 * SECOND);
+            requests.remove();
+            s.within(60 * SECOND, "it trims the backlog", () -> trimmed(small) > 300);
+            then.accept(s, small);
+            small.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
+    private static void awaitRoom(Stage s, Machine small) {
+        s.within(120 * SECOND, "it has room, and has caught up",
+                () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
     }
 
     @Test

@@ -113,8 +113,8 @@ public final class DiskState {
     }
 
     public void checkSpace() throws IOException {
-        if (roomWanted) {
-            (ballast.heldBytes() > ballast.wholeBytes() / 2 ? ballast : lastBallast).releaseSlice();
+        if (roomWanted && !(ballast.heldBytes() > ballast.wholeBytes() / 2 ? ballast : lastBallast).releaseSlice()) {
+            archiveBallast.releaseSlice();
         }
         roomWanted = false;
         writtenSinceCheck = 0;
