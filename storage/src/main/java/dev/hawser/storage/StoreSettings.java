@@ -46,8 +46,13 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return forMemory(diskBytes < SMALL_DISK_BYTES ? Math.min(memoryBytes, diskBytes / 2) : memoryBytes);
     }
 
-    /** How many words of an index file are written and synced at a time. */
+    /** How many words of an index file are written at a time. A lone core's appends wait for them. */
     public int indexStepWords() {
+        return Math.min(indexSyncWords(), 8 * KIB);
+    }
+
+    /** How many are written between syncs. */
+    public int indexSyncWords() {
         return Math.min(32 * memtableEvents, 64 * KIB);
     }
 
@@ -64,6 +69,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
     /** The most disk for a cache of the archive's filters. */
     public long filterFileBytes() {
         return 1024 * cacheBytes;
+    }
+
+    /** The most disk for archived volumes that are being read. The heap lists what lies there, in about a thousandth of that. */
+    public long spoolBytes() {
+        return 128 * cacheBytes;
     }
 
     /** The heap for what the index will need of uncommitted runs. Beyond it they are spilled. */

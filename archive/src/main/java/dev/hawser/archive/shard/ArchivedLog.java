@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -48,6 +49,7 @@ public final class ArchivedLog {
     private final IndexTables tables;
     private final PageReader volumePages;
     private final Coverage removals;
+    private final Spool spool;
     private @Nullable LogOrderReader inLogOrder;
     private @Nullable TenantReader byTenant;
     /** The rows of a range of one stream's versions, each under its last. The range may be read from either end. */
@@ -56,9 +58,9 @@ public final class ArchivedLog {
     private boolean expectedBackward;
     private NavigableMap<Long, VersionRow> expected = Collections.emptyNavigableMap();
 
-    /** One that knows only the base's own removals. */
+    /** For a reader of a few entries. It knows only the base's own removals. */
     public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages) {
-        this(cluster, base, indexPages, volumePages, new ArchivedRemovals(base, indexPages));
+        this(cluster, base, indexPages, volumePages, new ArchivedRemovals(base, indexPages), Spool.NONE);
     }
 
     /**
@@ -66,8 +68,10 @@ public final class ArchivedLog {
      *
      * @param removals committed ones. An entry is given as a stub only if a purge has made it one, and these cover it.
      */
-    public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Coverage removals) {
+    public ArchivedLog(Hash cluster, Base base, PageReader indexPages, PageReader volumePages, Coverage removals,
+            Spool spool) {
         this.removals = removals;
+        this.spool = spool;
         this.cluster = cluster;
         this.base = base;
         tables = new IndexTables(base.index(), indexPages);
@@ -82,14 +86,14 @@ public final class ArchivedLog {
         if (index > base.logOrderThrough()) {
             return byTenant();
         } else if (inLogOrder == null) {
-            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages, removals);
+            inLogOrder = new LogOrderReader(cluster, base, tables.pages(), volumePages, removals, spool);
         }
         return inLogOrder;
     }
 
     private TenantReader byTenant() {
         if (byTenant == null) {
-            byTenant = new TenantReader(cluster, tables, volumePages, removals);
+            byTenant = new TenantReader(cluster, tables, volumePages, removals, spool);
         }
         return byTenant;
     }

@@ -60,8 +60,9 @@ public final class BaseBuilder {
         this.previous = previous;
         this.volume = volume;
         sweptBefore = previous == null ? 0 : previous.sweptThrough();
-        pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads);
-        rows = new VolumeRows(objects, previous, verifies);
+        pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads,
+                buffer.tables);
+        rows = new VolumeRows(objects, previous, verifies, buffer.indexRows);
         scan = volume.isByTenant()
                 ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;

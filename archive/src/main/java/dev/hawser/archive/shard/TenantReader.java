@@ -1,7 +1,9 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.Editions;
+import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.archive.volume.BodyPage;
@@ -31,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link TenantVolume}s. A reader of a stream says which entries it expects, and gets exactly their pages. One that goes in log
- * order will touch nearly every page of its tenants in a volume, so it gets those at once.
+ * order will touch nearly every page of its tenants in a volume, so it has those put in the {@link Spool}.
  */
 final class TenantReader implements VolumeReader {
     /** The most that one reader fetches for itself at a time, and holds apart from the cache. */
     private static final int HELD_BYTES = 8 << 20;
+    private static final int OWN_CACHE_BYTES = 2 << 20;
+
+    /** A page of a chain, and the ways to its volume's rows and bodies. */
+    private record Place(ChainPage chain, Spool.Seat seat, IndexTables tables, PageReader bodies) {}
 
     /** @param edition the object that it came from, if a purge has changed it */
     private record Held(BodyPage page, @Nullable ObjectId edition) {
@@ -50,7 +56,8 @@ final class TenantReader implements VolumeReader {
     private final Editions editions;
     private final Coverage removals;
     private final PageReader.Kind<ChainPage> chainKind;
-    private @Nullable ChainPage chain;
+    private final Spool spool;
+    private @Nullable Place place;
     /** The pages of the entries that are expected, which so need no chain. */
     private final Map<Long, PageRow.Id> expected = new HashMap<>();
     private final Map<PageRow.Id, Held> held = new HashMap<>();
@@ -60,8 +67,11 @@ final class TenantReader implements VolumeReader {
     /** The ends of the last volumes that were read ahead for one tenant, and for all. */
     private long readAheadForOne;
     private long readAheadForAll;
+    /** A reader in log order may stop at any entry, so what it fetches past the spool begins small. */
+    private int scanBytes = 64 << 10;
 
-    TenantReader(Hash cluster, IndexTables tables, PageReader pages, Coverage removals) {
+    TenantReader(Hash cluster, IndexTables tables, PageReader pages, Coverage removals, Spool spool) {
+        this.spool = spool;
         this.cluster = cluster;
         this.tables = tables;
         this.pages = pages;
@@ -71,15 +81,27 @@ final class TenantReader implements VolumeReader {
     }
 
     private ChainPage chainWith(long index) {
-        if (chain == null || !chain.has(index)) {
-            PageRef page = tables.pageAt(Keys.chain(index), index);
-            if (chain != null && chain.has(index - 1) && index <= chain.volumeEnd() && !pages.isCached(page)) {
-                pages.prefetch(tables.rows(index, index, Keys.chain(index), Keys.chain(chain.volumeEnd()))
-                        .map(Row::page).toList());
-            }
-            chain = pages.decoded(page, chainKind);
+        Place here = place != null && place.chain.has(index) ? place : placeOf(index);
+        place = here;
+        if (index == here.chain.volumeEnd()) {
+            here.seat.leave();
         }
-        return chain;
+        return here.chain;
+    }
+
+    private Place placeOf(long index) {
+        PageRef page = tables.pageAt(Keys.chain(index), index);
+        Spool.Seat seat = spool.seat(pages.shard(), page);
+        ChainPage last = place == null ? null : place.chain;
+        if (last != null && last.has(index - 1) && index <= last.volumeEnd() && !pages.isCached(page)
+                && !seat.has(page)) {
+            seat.fill(pages,
+                    tables.rows(index, index, Keys.chain(index), Keys.chain(last.volumeEnd())).map(Row::page).toList());
+        }
+        PageReader volume = seat.behind(pages);
+        return new Place(volume.decoded(page, chainKind), seat,
+                new IndexTables(tables.tables(), seat.behind(tables.pages())),
+                spool.isCrowded() ? volume.withCache(new PageCache(OWN_CACHE_BYTES)) : volume);
     }
 
     @Override
@@ -98,7 +120,7 @@ final class TenantReader implements VolumeReader {
     /** Fetches the pages of as many of these as it may hold. */
     void expect(List<VersionRow> entries) {
         entries.forEach(entry -> expected.put(entry.index(), Objects.requireNonNull(entry.page())));
-        hold(entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
+        hold(tables, pages, HELD_BYTES, entries.stream().map(entry -> Objects.requireNonNull(entry.page())));
         prefetchChain(entries.stream()
                 .filter(entry -> held.containsKey(entry.page()) && held.get(entry.page()).edition != null)
                 .map(VersionRow::index).toList());
@@ -107,9 +129,9 @@ final class TenantReader implements VolumeReader {
     /** Only the chain proves an entry in a page that a purge has changed. */
     private void prefetchChain(List<Long> indexes) {
         if (!indexes.isEmpty()) {
-            pages.prefetch(Tables.rows(tables.pages(), indexes.stream()
+            pages.decoded(Tables.rows(tables.pages(), indexes.stream()
                     .map(index -> new Tables.Range(tables.of(index), Keys.chain(index), Keys.chain(index))).toList())
-                    .stream().map(found -> found.getFirst().page()).distinct().toList());
+                    .stream().map(found -> found.getFirst().page()).distinct().toList(), chainKind);
         }
     }
 
@@ -117,12 +139,12 @@ final class TenantReader implements VolumeReader {
         return held.containsKey(expected.get(index));
     }
 
-    private void hold(Stream<PageRow.Id> wanted) {
+    private void hold(IndexTables rows, PageReader bodies, int mostBytes, Stream<PageRow.Id> wanted) {
         List<PageRow.Id> ids = wanted.distinct().toList();
         List<PageRef> places = new ArrayList<>();
-        long room = Math.min(HELD_BYTES, 2L * pages.sharedWindowBytes());
-        for (List<Row> found : Tables.rows(tables.pages(), ids.stream()
-                .map(id -> new Tables.Range(tables.of(id.volumeEnd()), Keys.page(id), Keys.page(id))).toList())) {
+        long room = Math.min(mostBytes, 2L * pages.sharedWindowBytes());
+        for (List<Row> found : Tables.rows(rows.pages(), ids.stream()
+                .map(id -> new Tables.Range(rows.of(id.volumeEnd()), Keys.page(id), Keys.page(id))).toList())) {
             PageRow row = PageRow.decode(found.getFirst().value());
             places.add(row.page());
             room -= row.plainBytes();
@@ -132,7 +154,7 @@ final class TenantReader implements VolumeReader {
         }
         held.clear();
         editions.read(places, found -> {
-            List<BodyPage> read = pages.decoded(found, BodyPage.KIND);
+            List<BodyPage> read = bodies.decoded(found, BodyPage.KIND);
             return IntStream.range(0, read.size()).mapToObj(at -> new Held(read.get(at), places.get(at), found.get(at)))
                     .toList();
         }).forEach(page -> held.put(ids.get(held.size()), page));
@@ -184,22 +206,23 @@ final class TenantReader implements VolumeReader {
         }
         tenant = tenant == null ? link.owner() : tenant;
         readsAllTenants |= !link.owner().equals(tenant);
-        long volumeEnd = Objects.requireNonNull(chain).volumeEnd();
+        Place here = Objects.requireNonNull(place);
+        long volumeEnd = here.chain.volumeEnd();
         PageRow.Id id = new PageRow.Id(volumeEnd, link.page());
         Held page = held.get(id);
         if (page == null) {
-            PageRef place = tables.pageAt(Keys.page(id), volumeEnd);
-            if (scans && !pages.isCached(editions.place(place))) {
-                readAhead(volumeEnd, link.owner());
+            PageRef original = here.tables.pageAt(Keys.page(id), volumeEnd);
+            PageRef body = editions.place(original);
+            if (scans && !here.bodies.isCached(body) && !here.seat.has(body)) {
+                readAhead(here, link.owner());
+                body = editions.place(original);
             }
-            PageRef found = editions.place(place);
-            BodyPage cached = pages.atHand(found, BodyPage.KIND);
-            page = cached != null
-                    ? new Held(cached, place, found)
-                    : null;
+            BodyPage cached = here.bodies.atHand(body, BodyPage.KIND);
+            page = cached == null ? null : new Held(cached, original, body);
         }
         if (page == null) {
-            hold(links.stream()
+            scanBytes = Math.min(2 * scanBytes, HELD_BYTES);
+            hold(here.tables, here.bodies, scanBytes, links.stream()
                     .filter(next -> next.body() == null && (readsAllTenants || next.owner().equals(tenant)))
                     .map(next -> new PageRow.Id(volumeEnd, next.page())));
             page = Objects.requireNonNull(held.get(id));
@@ -207,16 +230,17 @@ final class TenantReader implements VolumeReader {
         return encoding(page, link.position().index());
     }
 
-    /** Only once, since other readers may drive it out of the cache. */
-    private void readAhead(long volumeEnd, Id128 owner) {
+    /** Only once, since the spool may have no room. */
+    private void readAhead(Place here, Id128 owner) {
+        long volumeEnd = here.chain.volumeEnd();
         if (volumeEnd == (readsAllTenants ? readAheadForAll : readAheadForOne)) {
             return;
         }
         readAheadForOne = volumeEnd;
         readAheadForAll = readsAllTenants ? volumeEnd : 0;
-        editions.read(tables.pagesOfVolume(volumeEnd)
+        editions.read(here.tables.pagesOfVolume(volumeEnd)
                 .filter(row -> readsAllTenants || row.owner() == owner.high()).map(PageRow::page).toList(), found -> {
-                    pages.prefetch(found);
+                    here.seat.fill(pages, found);
                     return true;
                 });
     }

@@ -77,4 +77,11 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
                         filtered, false,
                         gaps.stream().filter(gap -> gap.index() <= events.get(kept - 1).index()).toList());
     }
+
+    /** What is left without its first events. */
+    Slice after(int count) {
+        return new Slice(events.subList(count, events.size()), places.subList(count, places.size()),
+                ends.get(count, events.size()), end, more, filtered, false,
+                gaps.stream().filter(gap -> gap.index() > events.get(count - 1).index()).toList());
+    }
 }

@@ -49,7 +49,7 @@ public final class History implements StoreReads {
         throw new NeedsArchiveException();
     };
     private static final Shelf OUT_OF_REACH = new Shelf(_ -> {
-        throw new NotInMemoryException();
+        throw NotInMemoryException.create();
     }, (_, _) -> {});
 
     private final Histories shared;
@@ -224,7 +224,7 @@ public final class History implements StoreReads {
         if (store.lacksEvent(shard, eventKey.high(), eventKey.low(), index)) {
             return false;
         } else if (!readsDisk) {
-            throw new NotInMemoryException();
+            throw NotInMemoryException.create();
         }
         return store.findEvent(shard, eventKey) != 0;
     }
@@ -332,7 +332,7 @@ public final class History implements StoreReads {
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
                     new PageReader(shard, source, shared.indexPages, readsDisk ? shared.filters : OUT_OF_REACH),
-                    new PageReader(shard, source, shared.volumePages), removals(shard));
+                    new PageReader(shard, source, shared.volumePages), removals(shard), shared.spool);
             if (wait != null) {
                 lastRead = log;
             }

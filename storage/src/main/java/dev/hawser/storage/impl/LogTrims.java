@@ -2,6 +2,7 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.archive.SpoolFiles;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** See {@link Trims}. */
 record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog,
-        StoreReader reader, Wiper wiper, SlotFile filters) implements Trims {
+        StoreReader reader, Wiper wiper, SlotFile filters, SpoolFiles spool) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
     private static final int FILTER_PARTS = 16;
@@ -31,7 +32,8 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
             Wiper wiper, StoreSettings settings) throws IOException {
         return new LogTrims(disk, state, files, log, catalog, reader, wiper, new SlotFile(disk, state, "filters",
-                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)));
+                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)),
+                SpoolFolder.emptied(disk, state, settings.spoolBytes()));
     }
 
     @Override

@@ -72,6 +72,7 @@ public final class RecordWriter {
             log.append(scratch, LogRecord.Kind.LOSS, 0, 0, 0);
         }
         log.flushHere();
+        background.compactor.addUnnamed(0, log.tail() + 1);
         if (recovered.needsManifest()) {
             freeze(null);
         }
@@ -161,6 +162,7 @@ public final class RecordWriter {
     }
 
     private Log.Place appendEntries(StoredReplica replica, int sealBytes) {
+        storedSeal = null; // Compaction takes a run for the end of a block.
         replica.loggedCommit = replica.committedIndex();
         return log.appendEntries(scratch, sealBytes, replica.shard, replica.incarnation, replica.loggedCommit);
     }
@@ -238,7 +240,7 @@ public final class RecordWriter {
         StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
             begin();
-            append(LogRecord.Kind.DROP, replica, 0);
+            background.compactor.addUnnamed(append(LogRecord.Kind.DROP, replica, 0), log.tail());
             catalog.drop(shard);
         }
     }
@@ -268,6 +270,7 @@ public final class RecordWriter {
                 }
             }
         }
+        background.compactor.addUnnamed(from, log.tail());
         freeze(null);
         background.mender.restated(from, frozenAt);
     }
@@ -283,6 +286,7 @@ public final class RecordWriter {
                 logCommit(replica);
             }
         }
+        background.compactor.addUnnamed(end, log.tail());
         freeze(null);
         background.wiper.begin(shards, end);
     }
@@ -323,8 +327,7 @@ public final class RecordWriter {
     private void logCommit(StoredReplica replica) {
         LogPosition committed = replica.committed();
         committed.hash().write(begin());
-        append(LogRecord.Kind.COMMIT, replica, committed.index());
-        replica.loggedCommit = committed.index();
+        replica.loggedCommitAt(append(LogRecord.Kind.COMMIT, replica, committed.index()));
     }
 
     private WireWriter begin() {
