@@ -15,6 +15,7 @@ import dev.hawser.lab.torture.faults.Scenario;
 import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.load.Caller;
+import dev.hawser.lab.torture.load.Remover;
 import dev.hawser.lab.torture.load.RestoreAudit;
 import dev.hawser.lab.torture.load.Workload;
 import dev.hawser.lab.torture.rig.Health;
@@ -69,6 +70,9 @@ public final class TortureCommand extends VerdictCommand {
     @Option(names = "--s3", description = "The same, with an S3 server of its own that takes 150 ms for each call.")
     boolean s3;
 
+    @Option(names = "--erase", description = "As --archive, and the load also erases, deletes, expires and holds. Purges join the faults.")
+    boolean erase;
+
     @Option(names = "--put-back", description = "With no archive: the run ends with every data folder put back from a copy.")
     boolean putBack;
 
@@ -94,7 +98,9 @@ public final class TortureCommand extends VerdictCommand {
         require(basePort >= 0 && basePort <= 65_000, "--base-port is at most 65000");
         require(dir == null || !Files.exists(dir), dir + " exists; name a new folder");
         s3 |= faults != null && faults.stream().anyMatch(FaultKind::needsS3);
-        archive |= s3 || scenario == Scenario.ARCHIVE
+        erase |= faults != null && faults.contains(FaultKind.PURGE);
+        require(!erase || !s3, "--erase is for an archive in a folder");
+        archive |= s3 || erase || scenario == Scenario.ARCHIVE
                 || (faults != null && faults.stream().anyMatch(FaultKind::needsArchive));
         putBack |= scenario == Scenario.OPERATIONS && !archive;
         require(!putBack || !archive, "--put-back is for a run with no archive");
@@ -126,12 +132,16 @@ public final class TortureCommand extends VerdictCommand {
             caller.aimAt(rig.members().stream().map(rig::advertised).toList());
             try (Workload workload = new Workload(caller, admin)) {
                 workload.start(appendRate, random.split());
+                if (erase) {
+                    workload.startRemoving(admin, rig.cluster.adminProfile());
+                }
                 Nemesis nemesis = new Nemesis(new Nemesis.Stage(rig, admin, caller, workload, recorder), random,
                         terminal()::note);
                 if (scenario == null) {
                     nemesis.runRandom(Objects.requireNonNullElse(faults,
                             Stream.of(FaultKind.values())
-                                    .filter(kind -> (archive || !kind.needsArchive()) && (s3 || !kind.needsS3()))
+                                    .filter(kind -> (archive || !kind.needsArchive()) && (s3 || !kind.needsS3())
+                                            && (erase || kind != FaultKind.PURGE))
                                     .toList()),
                             Duration.ofSeconds(seconds));
                 } else {
@@ -158,6 +168,12 @@ public final class TortureCommand extends VerdictCommand {
         terminal().progress("restoring from the archive");
         try {
             InProcess operator = new InProcess(rig.cluster.adminProfile());
+            Remover remover = workload.remover();
+            long purgeStart = recorder.now();
+            if (remover != null) {
+                operator.run("", "archive", "purge", "--timeout", "100");
+                remover.search(rig.foldersWithEvents(), purgeStart);
+            }
             operator.run("", "archive", "flush", "--timeout", "100");
             rig.archive().mount(false);
             RestoreAudit audit = workload.writeWhatARestoreLoses();
@@ -165,6 +181,10 @@ public final class TortureCommand extends VerdictCommand {
             rig.archive().mount(true);
             try (LocalCluster restored = rig.restore(); HawserClient client = restored.connect()) {
                 audit.check(client);
+                if (remover != null) {
+                    remover.audit(client.withTimeout(AUDIT_PATIENCE));
+                    remover.search(List.of(restored.dir()), purgeStart);
+                }
             }
             terminal().note("The archive was verified and restored.");
         } catch (CliException failure) {

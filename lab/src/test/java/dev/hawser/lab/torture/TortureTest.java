@@ -58,6 +58,15 @@ class TortureTest {
     }
 
     @Test
+    void removalsStayGoneThroughAPurgeAndARestore() throws IOException {
+        JsonNode verdict = passed(hawser("torture", "--faults", "purge,kill,old-disk", "--seconds", "20", "--nodes",
+                "5", "--shards", "2", "--rate", "50", "--seed", "1", "--dir", dir.resolve("run").toString(), "--json"));
+        for (String evidence : List.of("order_ok", "hold_ok", "read_ok", "read_erased", "found_ok")) {
+            assertTrue(verdict.at("/checked/removal_" + evidence).asLong() > 0, evidence);
+        }
+    }
+
+    @Test
     void twoLoadProcessesShareStreamsAndAreCheckedAsOne() throws IOException, InterruptedException {
         try (ScratchCluster scratch = new ScratchCluster("load", ClusterSpec.of(5, 4, Ports.freeBase(5)))) {
             scratch.cluster().up(_ -> {});

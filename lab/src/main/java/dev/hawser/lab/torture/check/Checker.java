@@ -131,6 +131,7 @@ public final class Checker {
         judgeFeeds();
         GroupRules.check(history, violations);
         TransferRules.check(history, violations);
+        RemovalRules.check(history, violations);
         Map<String, PositionRules> positions = new HashMap<>();
         history.all(Line.Position.class)
                 .forEach(line -> positions.computeIfAbsent(line.name(), _ -> new PositionRules(violations)).next(line));

@@ -39,6 +39,10 @@ public enum Rule {
     LIE_BELIEVED("P9", "a client believed an answer from a retired key"),
     OVERHEARD("P9", "a tenant's request was sent to a retired key"),
     RETIRED_KEY("P9", "an entry committed under a key after its retirement"),
+    REMOVED_UNORDERED("P11", "an event went without an order"),
+    HOLD_IGNORED("P11", "an event went under a hold"),
+    CAME_BACK("P11", "a removed event was read again"),
+    NOT_GONE("P11", "a file has a removed event after a purge"),
     DISTURBED("progress", "a call failed while only planned work was under way"),
     STALLED("progress", "a shard stalled for 2 s longer than its frames were held"),
     STUCK("progress", "the cluster did not recover");

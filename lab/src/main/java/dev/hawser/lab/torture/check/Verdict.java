@@ -8,6 +8,7 @@ import dev.hawser.lab.torture.history.Line;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -74,6 +75,8 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
                         : position.saves() ? "positions_saved" : "positions_loaded");
                 case Line.Liar liar -> counts.merge("lies_told", liar.lies(), Long::sum);
                 case Line.Forged forged -> counts.merge("forged_frames_rejected", forged.rejected(), Long::sum);
+                case Line.Removal step ->
+                    count.accept("removal_" + step.act().name().toLowerCase(Locale.ROOT) + "_" + step.call().code());
                 case Line.Rewind _ -> count.accept("stale_position_saves");
                 case Line.Export _ -> count.accept("exports");
                 case Line.Probe _ -> count.accept("trespasses");

@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Makes nodes archive and trim, and makes their store fail and lie. Every object is put back afterwards. */
 final class ArchiveFaults {
@@ -20,6 +21,15 @@ final class ArchiveFaults {
 
     static void flush(Step step) throws InterruptedException {
         step.operate(FLUSH);
+    }
+
+    /** A fault beside it may put an old disk back, so then nothing is searched. */
+    static void purge(Step step) throws IOException, InterruptedException {
+        long start = step.recorder.now();
+        step.operate("archive", "purge", "--timeout", "100");
+        if (step.alone) {
+            Objects.requireNonNull(step.workload.remover()).search(step.rig.foldersWithEvents(), start);
+        }
     }
 
     /** Each flush gives a shard one more volume, so its tables are merged many times over. */

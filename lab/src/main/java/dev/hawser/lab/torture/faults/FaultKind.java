@@ -38,6 +38,7 @@ public enum FaultKind {
     DRAIN(Group.CHANGE, planned(Changes::drain)),
     REMOVE(Group.CHANGE, Retirements::remove),
     FLUSH(Group.STORE, planned(ArchiveFaults::flush)),
+    PURGE(Group.STORE, planned(ArchiveFaults::purge)),
     LOST_STORE(Group.STORE, ArchiveFaults::unmount),
     LYING_STORE(Group.STORE, ArchiveFaults::lie),
     SLOW_STORE(Group.STORE, ShimFaults::slowStore),

@@ -44,7 +44,7 @@ final class Step {
     final SplittableRandom random;
 
     private final ClusterStatus before;
-    private final boolean alone;
+    final boolean alone;
     private final List<String> notes = Collections.synchronizedList(new ArrayList<>());
     private final List<Phase> phases = Collections.synchronizedList(new ArrayList<>());
 

@@ -61,6 +61,18 @@ public sealed interface Line {
     /** A read of one leg's stream, with the token of a page that showed the other leg. */
     record Counterpart(Call call, String stream, long version, long head) implements Line {}
 
+    /** One step in the life of a stream that has one event, and may be removed. */
+    record Removal(Call call, StreamName stream, Act act) implements Line {
+        public enum Act {
+            /** An erasure, its tenant's deletion, or the retention that it falls under */
+            ORDER, HOLD, RELEASE,
+            /** A fresh read, which is {@link Call#OK} only if it gave the event */
+            READ,
+            /** A file had the event's bytes after this call of {@code archive purge}. */
+            FOUND
+        }
+    }
+
     record Query(long from, int limit, boolean backward, @Nullable String token) {}
 
     record Page(List<Seen> events, long head, long next, String token) {}

@@ -50,6 +50,7 @@ public final class Workload implements AutoCloseable {
     private final @Nullable Bank bank;
     private final Semaphore room = new Semaphore(MOST_JOBS);
     private final List<Thread> threads = new ArrayList<>();
+    private @Nullable Remover remover;
     private volatile boolean stopped;
 
     public Workload(Caller caller, Admin admin) throws InterruptedException {
@@ -116,6 +117,20 @@ public final class Workload implements AutoCloseable {
             }
             room.release();
         });
+    }
+
+    /** Adds removals to a load that has started. The cluster must have an archive. */
+    public void startRemoving(Admin admin, Path adminProfile) throws InterruptedException {
+        Remover started = new Remover(caller, admin, adminProfile);
+        remover = started;
+        for (int thread = 0; thread < Remover.THREADS; thread++) {
+            repeat(() -> started.step(ThreadLocalRandom.current()));
+        }
+    }
+
+    /** Null unless it has removals. */
+    public @Nullable Remover remover() {
+        return remover;
     }
 
     private void open(Bank opened) {
@@ -204,6 +219,9 @@ public final class Workload implements AutoCloseable {
             reader.drain(patience);
         }
         group.drain(patience);
+        if (remover != null) {
+            remover.audit(caller.client.withTimeout(patience));
+        }
         if (bank != null) {
             bank.audit(patience);
         }

@@ -248,6 +248,12 @@ public final class Rig implements Closeable {
     }
 
     /** Whether nodes reach the archive through {@link #front}, and not as a folder. */
+    /** The archive, and the members' data folders. */
+    public List<Path> foldersWithEvents() {
+        return Stream.concat(Stream.of(archive().objects), members().stream().map(node -> cluster.node(node).data()))
+                .toList();
+    }
+
     public boolean hasFront() {
         return front != null;
     }
