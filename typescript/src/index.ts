@@ -11,6 +11,7 @@ export type {
   AppendOptions,
   AtomicAppended,
   BatchResult,
+  Erased,
   Page,
   ReadOptions,
   StreamAppend,

@@ -28,6 +28,11 @@ export interface AtomicAppended extends Pick<Appended, 'token' | 'duplicate'> {
   versions: number[];
 }
 
+export interface Erased extends Pick<Appended, 'token' | 'duplicate'> {
+  /** False if the stream was empty, or erased already. */
+  hadEvents: boolean;
+}
+
 export interface ReadOptions {
   /** The first version to return. The default is the oldest, or the newest when reading backward. */
   from?: number;
@@ -120,8 +125,12 @@ export class Tenant<E extends EventShape = EventShape> {
   }
 
   /** Erases a stream for good. It takes a credential that may erase. */
-  async erase(stream: string): Promise<Pick<Appended, 'token' | 'duplicate'>> {
-    return this.#cluster.json({ method: 'DELETE', path: streamPath(this.name, stream) });
+  async erase(stream: string): Promise<Erased> {
+    const reply = await this.#cluster.json<Omit<Erased, 'hadEvents'> & { had_events: boolean }>({
+      method: 'DELETE',
+      path: streamPath(this.name, stream),
+    });
+    return { token: reply.token, hadEvents: reply.had_events, duplicate: reply.duplicate };
   }
 
   /** The stream's event with this id, or undefined. It is as fresh as a read. */

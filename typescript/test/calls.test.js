@@ -367,3 +367,36 @@ test('an atomic append gives its versions or its conflicts, and its events are f
   assert.deepEqual((await bank.event('b', 't/1')).occurredAt, new Date(5));
   assert.equal(await bank.event('b', 't/2'), undefined);
 });
+
+test('removed events are never skipped in silence', async (t) => {
+  await cluster.hawser('archive', 'set', cluster.file('archive'));
+  await cluster.hawser('tenant', 'create', 'private');
+  await cluster.hawser('credential', 'create', 'private', '--erase', '--out', 'eraser.profile');
+  const tenant = (await clientFor(t, { profile: cluster.file('eraser.profile') })).tenant('private');
+  await tenant.append('user', event('u'));
+  await tenant.append('log', event('old'));
+  await assert.rejects((await open(t)).erase('once'), { code: 'forbidden' });
+  const { token, ...erased } = await tenant.erase('user');
+  assert.deepEqual(erased, { hadEvents: true, duplicate: false });
+  await assert.rejects(tenant.read('user', { token }), { name: 'ErasedError', retryable: false });
+  await assert.rejects(tenant.append('user', event('v')), { code: 'erased' });
+
+  const gaps = [{ tenant: 'private', stream: 'user', reason: 'erased' }];
+  for await (const batch of tenant.feed({ prefix: 'u' }).follow()) {
+    assert.deepEqual([batch.events, batch.gaps], [[], gaps]);
+    break;
+  }
+  const stop = new AbortController();
+  const heard = [];
+  await tenant.work('group', () => stop.abort(), { signal: stop.signal, onGaps: (some) => heard.push(...some) });
+  assert.deepEqual(heard, gaps);
+
+  await cluster.hawser('retention', 'set', 'private', '--prefix', 'log', '--max-age', '1s');
+  await until(async () => (await tenant.read('log')).firstKept === 2);
+  await cluster.hawser('retention', 'clear', 'private', '--prefix', 'log');
+  await tenant.append('log', event('new'));
+  await assert.rejects(all(tenant.events('log')), { code: 'erased', firstKept: 2 });
+  await assert.rejects(tenant.event('log', 'old'), { code: 'erased', firstKept: 2 });
+  assert.deepEqual(ids(await all(tenant.events('log', { skipExpired: true }))), ['new']);
+  assert.deepEqual(await all(tenant.streams({ prefix: 'u' })), [{ name: 'user', version: 0, erased: true }]);
+});
