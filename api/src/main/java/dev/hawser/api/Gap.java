@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stream null if they may be of several streams
  * @param index where it ends in its shard's log
+ * @param after how many of the page's events in that entry come before it
+ * @param events how many of that entry's it stands for, whatever their times. A place within the entry still counts them.
  */
-public record Gap(String tenant, @Nullable String stream, Reason reason, long index) {
+public record Gap(String tenant, @Nullable String stream, Reason reason, long index, int after, int events) {
     /** Ordinals are on the wire. */
     public enum Reason {
         EXPIRED, ERASED, DELETED;
@@ -34,10 +36,12 @@ public record Gap(String tenant, @Nullable String stream, Reason reason, long in
     }
 
     void write(WireWriter out) {
-        out.string(tenant).optional(stream, (text, to) -> to.string(text)).u8(reason.ordinal()).number(index);
+        out.string(tenant).optional(stream, (text, to) -> to.string(text)).u8(reason.ordinal()).number(index)
+                .number(after).number(events);
     }
 
     static Gap read(WireReader in) {
-        return new Gap(in.string(), in.optional(WireReader::string), in.choice(List.of(Reason.values())), in.number());
+        return new Gap(in.string(), in.optional(WireReader::string), in.choice(List.of(Reason.values())), in.number(),
+                in.smallNumber(), in.smallNumber());
     }
 }

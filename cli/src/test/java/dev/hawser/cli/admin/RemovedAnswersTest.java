@@ -35,8 +35,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +57,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(400)
 class RemovedAnswersTest {
     private static final String GONE = "must-go";
-    private static final List<String> KEPT = List.of("kept 1", "kept 2", "log-a 4", "log-a 5");
+    private static final List<String> KEPT = List.of("kept 1", "kept 2", "kept 3", "log-a 4", "log-a 5");
     private static final Set<String> GAPS = Set.of("acme user erased", "acme log-a expired", "acme log-b expired");
     private static final List<StreamAppend> ATOMIC = List.of(part("log-b", gone("b1")), part("kept", kept("k2")));
 
@@ -66,6 +68,8 @@ class RemovedAnswersTest {
     private HttpClient https;
     private String eraser;
     private int rounds;
+    /** By feed, a cursor from before the removals that lies inside an entry, after its erased event. */
+    private final Map<FeedScope, String> inside = new HashMap<>();
 
     @Test
     void everyCallSaysWhatIsMissing() throws Exception {
@@ -106,11 +110,15 @@ class RemovedAnswersTest {
         cluster.ok("tenant create globex");
         eraser = cluster.ok("credential create acme --erase --json").json().get("key").asText();
         client.append("acme", "log-a", List.of(gone("a1"), gone("a2")));
-        client.appendAtomic("acme", List.of(part("user", gone("u1")), part("kept", kept("k1"))));
+        client.appendAtomic("acme",
+                List.of(part("user", gone("u1")), new StreamAppend("kept", 0, List.of(kept("k0"), kept("k1")))));
         client.append("globex", "s", List.of(gone("g1")));
         client.append("acme", "user", List.of(gone("u2"), gone("u3")));
         client.appendAtomic("acme", ATOMIC);
         client.append("acme", "log-a", List.of(gone("a3")));
+        for (FeedScope scope : List.of(FeedScope.ofTenant("acme"), FeedScope.ofTenant("acme").since(Instant.EPOCH))) {
+            inside.put(scope, Feeds.of(client).page(scope, null, 3).cursor());
+        }
         cluster.ok("receipt acme kept 1 --out " + dir.resolve("before.receipt"));
 
         cluster.ok("hold add acme --prefix us");
@@ -137,9 +145,9 @@ class RemovedAnswersTest {
         checkFeeds();
         checkHttp();
         checkProofs();
-        assertEquals(List.of(new StreamHead("kept", 2), new StreamHead("log-a", 5), new StreamHead("log-b", 1),
+        assertEquals(List.of(new StreamHead("kept", 3), new StreamHead("log-a", 5), new StreamHead("log-b", 1),
                 new StreamHead("user", 0)), client.streams("acme", "", null, 10).streams());
-        assertEquals(new TenantUsage(11, 4 + 7 * gone("").size(), 4, 4), client.usage("acme"));
+        assertEquals(new TenantUsage(12, 5 + 7 * gone("").size(), 5, 5), client.usage("acme"));
         assertTrue(cluster.ok("read acme log-a").err().contains("before 4 have expired"));
         assertTrue(cluster.ok("read acme").err().contains("the erased stream 'user'"));
         assertEquals(3, cluster.ok("read acme --json").json().get("gaps").size());
@@ -187,7 +195,7 @@ class RemovedAnswersTest {
         assertPage("[] next 0 kept 4", "log-a", ReadOptions.backward().withFrom(2));
         assertPage("[] next 0 kept 2", "log-b", ReadOptions.forward());
         assertPage("[] next 0 kept 2", "log-b", ReadOptions.backward());
-        assertPage("[1, 2] next 0 kept 0", "kept", ReadOptions.forward());
+        assertPage("[1, 2, 3] next 0 kept 0", "kept", ReadOptions.forward());
     }
 
     private void checkAppends() {
@@ -203,7 +211,7 @@ class RemovedAnswersTest {
         Reply.Appended retry = client.append("acme", "log-a", List.of(gone("a2"), gone("a3"), kept("a4")));
         assertEquals("4 0", retry.version() + " " + retry.written());
         Reply.Atomic atomic = client.appendAtomic("acme", ATOMIC);
-        assertEquals("[1, 2] true", atomic.versions() + " " + atomic.duplicate());
+        assertEquals("[1, 3] true", atomic.versions() + " " + atomic.duplicate());
     }
 
     private static void assertFeed(List<String> events, Set<String> gaps, UnaryOperator<FeedBatch> next) {
@@ -231,11 +239,13 @@ class RemovedAnswersTest {
 
     private void checkFeeds() {
         assertFeed(KEPT, GAPS, FeedScope.ofTenant("acme"));
+        inside.forEach((scope, cursor) -> assertFeed(KEPT, GAPS,
+                last -> Feeds.of(client).page(scope, last == null ? cursor : last.cursor(), 1)));
         assertFeed(KEPT, Stream.concat(GAPS.stream(), Stream.of("globex null deleted")).collect(Collectors.toSet()),
                 FeedScope.ofAllTenants());
-        assertFeed(KEPT.subList(0, 2), Set.of(), FeedScope.ofStream("acme", "kept"));
-        assertFeed(KEPT.subList(2, 4), Set.of("acme log-a expired"), FeedScope.ofStream("acme", "log-a"));
-        assertFeed(KEPT.subList(2, 4), Set.of("acme null expired"), FeedScope.ofTenant("acme").withPrefix("log-"));
+        assertFeed(KEPT.subList(0, 3), Set.of(), FeedScope.ofStream("acme", "kept"));
+        assertFeed(KEPT.subList(3, 5), Set.of("acme log-a expired"), FeedScope.ofStream("acme", "log-a"));
+        assertFeed(KEPT.subList(3, 5), Set.of("acme null expired"), FeedScope.ofTenant("acme").withPrefix("log-"));
         assertFeed(List.of(), Set.of("acme user erased"), FeedScope.ofTenant("acme").withPrefix("u"));
         assertErased(() -> Feeds.of(client).page(FeedScope.ofStream("acme", "user"), null, 10));
         assertErased(() -> Feeds.of(client).page(FeedScope.ofTenant("globex"), null, 10));

@@ -9,6 +9,9 @@ import dev.hawser.api.StoredEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What one shard's page adds for a reader.
@@ -19,9 +22,10 @@ import java.util.List;
  * @param filtered whether it has passed what a reader should not have to pass again: events of other types, or a long stretch that
  *     its filter left out
  * @param bare whether the page had no event or gap at all
+ * @param unranked the entries that have no place within them. Nobody knows which of their removed events a filter by time would count.
  */
 record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, Cursor.Place end, boolean more,
-        boolean filtered, boolean bare, List<Gap> gaps) implements Fetched {
+        boolean filtered, boolean bare, List<Gap> gaps, Set<Long> unranked) implements Fetched {
     /** A filtered feed's place is worth a save once in so many entries. That save is only one, so the saves come to rest. */
     private static final int STRETCH = 1024;
 
@@ -31,18 +35,29 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
         List<StoredEvent> events = new ArrayList<>();
         List<Cursor.Place> places = new ArrayList<>();
         BitSet ends = new BitSet();
-        int rank = 0;
+        int shown = 0;
+        Map<Long, List<Gap>> gaps = page.gaps().isEmpty()
+                ? Map.of()
+                : page.gaps().stream().collect(Collectors.groupingBy(Gap::index));
+        Set<Long> unranked = scope.filter().hasTimes() ? gaps.keySet() : Set.of();
         boolean filtered = !scope.filter().isEmpty() && page.through() / STRETCH > from.after() / STRETCH;
         for (int i = 0; i < all.size(); i++) {
             StoredEvent event = all.get(i);
-            rank = i == 0 || page.endsEntry(i - 1) ? 1 : rank + 1;
+            shown = i == 0 || page.endsEntry(i - 1) ? 1 : shown + 1;
+            int rank = gaps.isEmpty() ? shown : rank(shown, gaps.getOrDefault(event.index(), List.of()));
             boolean seen = event.index() == from.after() + 1 && rank <= from.skip();
             if (!seen && scope.carries(event)) {
                 events.add(event);
                 Anchor entry = page.anchorAt(event.index());
-                places.add(page.endsEntry(i)
-                        ? Cursor.Place.after(from.slot(), entry)
-                        : Cursor.Place.within(from.slot(), entry, rank));
+                if (page.endsEntry(i)) {
+                    places.add(Cursor.Place.after(from.slot(), entry));
+                } else if (unranked.isEmpty() || !unranked.contains(event.index())) {
+                    places.add(Cursor.Place.within(from.slot(), entry, rank));
+                } else {
+                    places.add(event.index() == from.after() + 1
+                            ? from
+                            : Cursor.Place.after(from.slot(), page.anchorAt(event.index() - 1)));
+                }
             } else if (!seen) {
                 filtered |= !event.stream().startsWith(Limits.RESERVED_PREFIX);
             }
@@ -55,7 +70,12 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
                 ? Cursor.Place.after(from.slot(), page.anchorAt(page.through()))
                 : from;
         return new Slice(events, places, ends, end, page.more(), filtered, all.isEmpty() && page.gaps().isEmpty(),
-                page.gaps());
+                page.gaps(), unranked);
+    }
+
+    /** Removed events count, so that a place within an entry means the same before and after a removal. */
+    private static int rank(int shown, List<Gap> ofEntry) {
+        return shown + ofEntry.stream().filter(gap -> gap.after() < shown).mapToInt(Gap::events).sum();
     }
 
     /** Whether it has nothing to tell a reader. */
@@ -65,16 +85,21 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
 
     /** A stretch that had no event for the reader. */
     static Slice passedTo(Cursor.Place end) {
-        return new Slice(List.of(), List.of(), new BitSet(), end, false, true, false, List.of());
+        return new Slice(List.of(), List.of(), new BitSet(), end, false, true, false, List.of(), Set.of());
     }
 
     /** At most {@code count} events, which must be one or more, and if {@code whole} the rest of the last one's append. */
     Slice first(int count, boolean whole) {
         int kept = whole && count < events.size() ? ends.nextSetBit(count - 1) + 1 : count;
+        while (kept < events.size() && events.get(kept).index() == events.get(kept - 1).index()
+                && unranked.contains(events.get(kept).index())) {
+            kept++;
+        }
+        long last = kept < events.size() ? events.get(kept - 1).index() : 0;
         return kept >= events.size()
                 ? this
                 : new Slice(events.subList(0, kept), places.subList(0, kept), ends, places.get(kept - 1), true,
                         filtered, false,
-                        gaps.stream().filter(gap -> gap.index() <= events.get(kept - 1).index()).toList());
+                        gaps.stream().filter(gap -> gap.index() <= last).toList(), unranked);
     }
 }

@@ -151,7 +151,7 @@ final class FeedPages {
         }
         for (int section = 0; section < entry.sections(); section++) {
             int first = events.size();
-            if (isPartOf(entry, entry.stream(section)) && !passesAsGap(entry, entry.stream(section))) {
+            if (isPartOf(entry, entry.stream(section)) && !passesAsGap(entry, section, first - before)) {
                 for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
                     add(entry.stored(section, version));
                 }
@@ -169,7 +169,8 @@ final class FeedPages {
         return true;
     }
 
-    private boolean passesAsGap(EntryView entry, String stream) {
+    private boolean passesAsGap(EntryView entry, int section, int after) {
+        String stream = entry.stream(section);
         long index = entry.position().index();
         Gap.Reason reason = removed == null ? null : removed.reason(entry.tenantId(), stream, index);
         if (reason == null) {
@@ -181,8 +182,9 @@ final class FeedPages {
                 : Removed.expiredThrough(rulings, tenant,
                         Objects.requireNonNullElse(feed.stream(), feed.filter().prefix()));
         addGap(index <= expired
-                ? new Gap(entry.tenant(), feed.stream(), Gap.Reason.EXPIRED, expired)
-                : new Gap(entry.tenant(), reason == Gap.Reason.DELETED ? null : stream, reason, index));
+                ? new Gap(entry.tenant(), feed.stream(), Gap.Reason.EXPIRED, expired, 0, 0)
+                : new Gap(entry.tenant(), reason == Gap.Reason.DELETED ? null : stream, reason, index, after,
+                        entry.events(section)));
         return true;
     }
 
@@ -190,13 +192,14 @@ final class FeedPages {
     private Gap deletion(EntryView stub) {
         long index = stub.position().index();
         Rulings.Standing removal = Objects.requireNonNull(rulings.covering(stub.tenantId(), "", index));
-        return new Gap(removal.ruling().tenant(), null, Gap.Reason.DELETED, index);
+        return new Gap(removal.ruling().tenant(), null, Gap.Reason.DELETED, index, 0, 0);
     }
 
-    /** Like gaps with no event between them are one. */
+    /** A gap takes the place of a like one in an earlier entry, if no event lies between them. */
     private void addGap(Gap gap) {
         Gap last = gaps.isEmpty() || beforeGap < events.size() ? null : gaps.getLast();
-        if (last != null && last.equals(new Gap(gap.tenant(), gap.stream(), gap.reason(), last.index()))) {
+        if (last != null && last.index() < gap.index() && last.reason() == gap.reason()
+                && last.tenant().equals(gap.tenant()) && Objects.equals(last.stream(), gap.stream())) {
             gaps.removeLast();
         } else {
             memory += Footprint.GAP_BYTES;
