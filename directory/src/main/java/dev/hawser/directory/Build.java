@@ -34,7 +34,8 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
                     Map.entry(Change.SetAddresses.class, SECOND_LEVEL),
                     Map.entry(Change.SetArchive.class, SECOND_LEVEL),
                     Map.entry(Change.PreferLeaders.class, FOURTH_LEVEL),
-                    Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
+                    Map.entry(Change.OfRules.class, FOURTH_LEVEL),
+Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
                     Map.entry(Change.BeginEra.class, SECOND_LEVEL),
                     Map.entry(Change.Premise.class, THIRD_LEVEL),
                     Map.entry(Change.Recall.class, THIRD_LEVEL),
@@ -48,10 +49,9 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
             }
             return issued.access().isRole() ? SECOND_LEVEL : FIRST_LEVEL;
         }
-        if (changeOrRecord instanceof Change.OfRules
-                || (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty())) {
+        if (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty()) {
             return FOURTH_LEVEL;
         }
-        return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);
+        return kindLevels.getOrDefault(changeOrRecord instanceof Change.OfRules ? Change.OfRules.class : changeOrRecord.getClass(), FIRST_LEVEL);
     }
 }

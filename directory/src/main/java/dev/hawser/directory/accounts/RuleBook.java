@@ -7,12 +7,15 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -24,9 +27,15 @@ public final class RuleBook {
             + " repeat any hold or change of retention that was lost, then run `hawser retention resume`";
     /** Of one tenant's retentions, and of its holds. */
     static final int MOST_RULES = 1000;
+    /** Half of what a base may hold. */
+    private static final long MOST_SHARD_BYTES = 2 << 20;
+    /** What a ruling takes besides its texts. */
+    private static final int RULING_BYTES = 48;
     private static final long LONGEST_SECONDS = TimeUnit.DAYS.toSeconds(365_000);
 
     private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
+    /** By shard, the most that its rulings can take in a base. For the editing thread. */
+    private final Map<Integer, Long> shardBytes = new TreeMap<>();
     private volatile boolean expiryIsPaused;
 
     /** Why a tenant cannot be deleted. */
@@ -61,18 +70,24 @@ public final class RuleBook {
     /** Returns a writer of these as they are now, for a base. */
     public Consumer<WireWriter> capture() {
         List<TenantRules> all = byTenant.snapshot();
+        List<Map.Entry<Integer, Long>> bytes = List.copyOf(new TreeMap<>(shardBytes).entrySet());
         boolean paused = expiryIsPaused;
-        return out -> out.list(all, TenantRules::write).bool(paused);
+        return out -> out.list(all, TenantRules::write).bool(paused)
+                .list(bytes, (each, to) -> to.number(each.getKey()).number(each.getValue()));
     }
 
     public void load(WireReader in) {
         in.list(Integer.MAX_VALUE, TenantRules::read).forEach(byTenant::put);
         expiryIsPaused = in.bool();
+        for (int left = in.smallNumber(); left > 0; left--) {
+            shardBytes.put(in.smallNumber(), in.number());
+        }
     }
 
     /** The changes of one order, which nobody sees until {@link #commit()}. */
     public final class Edit {
         private final Map<String, TenantRules> changed = new LinkedHashMap<>();
+        private final Map<Integer, Long> charged = new HashMap<>();
         private final Accounts.Edit accounts;
         private final String actor;
         private boolean paused = expiryIsPaused;
@@ -96,11 +111,15 @@ public final class RuleBook {
                     require(holds.isEmpty(), () -> held(tenant));
                     require(hasArchive, () -> NEEDS_ARCHIVE);
                     deletedBy = actor;
+                    charge(tenant, actor, 1);
                     maxAges.clear();
                 }
                 case Change.SetRetention c -> {
                     require(hasArchive, () -> NEEDS_ARCHIVE);
-                    maxAges.removeIf(age -> age.prefix().equals(c.prefix()));
+                    if (!maxAges.removeIf(age -> age.prefix().equals(c.prefix()))) {
+                        // Its last expiry stands even once it is cleared.
+                        charge(tenant, c.prefix() + actor, 1);
+                    }
                     requireFits(c, maxAges);
                     maxAges.add(new TenantRules.MaxAge(c.prefix(), c.maxAgeSeconds(), actor));
                 }
@@ -108,12 +127,16 @@ public final class RuleBook {
                         () -> "tenant " + tenant + " has no retention for that prefix; see `hawser retention list`");
                 case Change.PlaceHold c -> {
                     requirePrefix(c.prefix());
-                    holds.removeIf(hold -> hold.id().equals(c.id()) && hold.prefix().equals(c.prefix()));
+                    if (!holds.removeIf(hold -> hold.id().equals(c.id()) && hold.prefix().equals(c.prefix()))) {
+                        charge(tenant, c.prefix(), 1);
+                    }
                     require(!released.contains(c.id()) && holds.stream().noneMatch(hold -> hold.id().equals(c.id())),
                             () -> "that hold has just been released; run the command again");
                     holds.add(new TenantRules.Held(c.id(), c.prefix(), actor));
                 }
                 case Change.ReleaseHold c -> {
+                    holds.stream().filter(hold -> hold.id().equals(c.id()))
+                            .forEach(hold -> charge(tenant, hold.prefix(), -1));
                     holds.removeIf(hold -> hold.id().equals(c.id()));
                     released.add(c.id());
                 }
@@ -125,12 +148,23 @@ public final class RuleBook {
                             List.copyOf(released)));
         }
 
+        private void charge(String tenant, String texts, int rulings) {
+            long bytes = rulings * (RULING_BYTES + (long) (tenant + texts).getBytes(StandardCharsets.UTF_8).length);
+            for (int shard : accounts.tenant(tenant).shards().shards()) {
+                long total = charged.getOrDefault(shard, shardBytes.getOrDefault(shard, 0L)) + bytes;
+                require(total <= MOST_SHARD_BYTES,
+                        () -> "shard " + shard + " has no room for more deletions, retentions and holds");
+                charged.put(shard, total);
+            }
+        }
+
         public void resumeExpiry() {
             paused = false;
         }
 
         public void commit() {
             changed.values().forEach(byTenant::put);
+            shardBytes.putAll(charged);
             expiryIsPaused = paused;
         }
     }

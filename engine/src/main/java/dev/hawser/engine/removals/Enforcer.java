@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Enforcer {
     private static final int TENANTS_PER_SECOND = 256;
-    private static final int ROUNDS_PER_SHARD = 4;
+    private static final int ROUNDS_PER_SHARD = 16;
     /** After a pause, thousands of marks can be due at once. */
     private static final int ROUNDS_PER_SECOND = 64;
 
@@ -42,8 +42,12 @@ public final class Enforcer {
         final List<String> tenants = new ArrayList<>();
         /** The owners of the rulings that are under way. */
         final Set<Id128> busy = new HashSet<>();
+        /** By tenant, the removal last asked for. A leader whose clock is ahead must not go on asking for more. */
+        final Map<Id128, Removal> unapproved = new HashMap<>();
         final MarkSchedule marks;
         int nextTenant;
+        /** How many more tenants may be looked at in this second. */
+        int looksLeft;
 
         Duties(MarkSchedule marks) {
             this.marks = marks;
@@ -100,15 +104,20 @@ public final class Enforcer {
 
     private void review(HostedShard shard, Duties duties) {
         voidEarlierApprovals(shard);
-        for (int left = Math.min(duties.tenants.size(), TENANTS_PER_SECOND); left > 0
-                && duties.busy.size() < ROUNDS_PER_SHARD; left--) {
+        duties.looksLeft = Math.min(duties.tenants.size(), TENANTS_PER_SECOND);
+        lookAtTenants(shard, duties);
+        if (!duties.busy.contains(TimeMark.OWNER)) {
+            enact(shard, duties.marks.due(shard), () -> {});
+        }
+    }
+
+    private void lookAtTenants(HostedShard shard, Duties duties) {
+        while (duties.looksLeft > 0 && duties.busy.size() < ROUNDS_PER_SHARD && begun < ROUNDS_PER_SECOND) {
+            duties.looksLeft--;
             TenantRules rules = loop.directory.rules().of(duties.tenants.get(duties.nextTenant));
             duties.nextTenant = (duties.nextTenant + 1) % duties.tenants.size();
             duties.marks.note(rules, duties.nextTenant == 0);
             enforce(shard, rules.tenant());
-        }
-        if (!duties.busy.contains(TimeMark.OWNER)) {
-            enact(shard, duties.marks.due(shard), () -> {});
         }
     }
 
@@ -142,20 +151,28 @@ public final class Enforcer {
     }
 
     private void enforce(HostedShard shard, String name) {
-        if (shard.replica.takesProposals()) {
-            Rulings rulings = loop.store.rulings(shard.id);
-            Objections objections = new Objections(loop, shard);
-            enact(shard, wanted(Objects.requireNonNull(loop.directory.tenant(name)), rulings).stream()
-                    .filter(ruling -> !rulings.reflects(ruling) && objections.to(ruling, null) == null).findFirst()
-                    .orElse(null), () -> {
-                        voidEarlierApprovals(shard);
-                        enforce(shard, name);
-                    });
+        if (!shard.replica.takesProposals()) {
+            return;
         }
+        Tenant tenant = Objects.requireNonNull(loop.directory.tenant(name));
+        Duties duties = duties(shard.id);
+        Rulings rulings = loop.store.rulings(shard.id);
+        Objections objections = new Objections(loop, shard);
+        Ruling next = wanted(tenant, rulings, duties.unapproved.remove(tenant.id())).stream()
+                .filter(ruling -> !rulings.reflects(ruling) && objections.to(ruling, null) == null).findFirst()
+                .orElse(null);
+        if (next instanceof Removal removal) {
+            duties.unapproved.put(tenant.id(), removal);
+        }
+        enact(shard, next, () -> {
+            voidEarlierApprovals(shard);
+            enforce(shard, name);
+            lookAtTenants(shard, duties);
+        });
     }
 
     /** Holds come first. */
-    private List<Ruling> wanted(Tenant tenant, Rulings rulings) {
+    private List<Ruling> wanted(Tenant tenant, Rulings rulings, @Nullable Removal unapproved) {
         TenantRules rules = loop.directory.rules().of(tenant.name());
         List<Ruling> wanted = new ArrayList<>();
         rules.holds().forEach(held -> wanted.add(held.on(tenant)));
@@ -166,6 +183,9 @@ public final class Enforcer {
         }
         if (rules.deletedBy() != null) {
             wanted.add(Removal.ofTenant(tenant.id(), tenant.name(), rules.deletedBy()));
+        }
+        if (unapproved != null) {
+            wanted.add(unapproved);
         }
         for (TenantRules.MaxAge maxAge : rules.maxAges()) {
             long through = rulings.times().committedBy(loop.platform.wallMillis() - maxAge.millis());

@@ -47,8 +47,8 @@ final class MarkSchedule {
         for (TenantRules.MaxAge maxAge : rules.maxAges()) {
             nextIntervalMillis = Math.clamp(maxAge.millis() / TimeMarks.PRECISION, SHORTEST_MILLIS, nextIntervalMillis);
         }
+        intervalMillis = isLast ? nextIntervalMillis : Math.min(intervalMillis, nextIntervalMillis);
         if (isLast) {
-            intervalMillis = nextIntervalMillis;
             nextIntervalMillis = LONGEST_MILLIS;
         }
     }

@@ -32,6 +32,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,12 +177,38 @@ class RemovalOrdersTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {-20, 20})
+    void aBusyShardExpiresEventsThoughItsLeadersClockIsSomewhatOff(int seconds) {
+        Removing.play((s, r) -> {
+            r.missetLeadersClock(seconds * 1000L);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 5)));
+            for (int second = 0; r.committed(Removal.class).isEmpty(); second++) {
+                assertTrue(second < 90, "nothing expires");
+                s.commit();
+                s.run(SECOND);
+            }
+        });
+    }
+
+    @Test
+    void twoHundredTenantsOfOneShardExpireWithinSeconds() {
+        Removing.play((s, r) -> {
+            s.operator.order(IntStream.range(0, 200).boxed().<Change>flatMap(number -> Stream.of(
+                    new Change.CreateTenant("many-" + number, new Id128(9, number), 1, 0),
+                    new Change.SetRetention("many-" + number, "", 1))).toList(), _ -> {});
+            s.run(15 * SECOND);
+            assertEquals(200, r.committed(Removal.class).size());
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {-1, 1})
     void theWrongClocksOfALeaderAndAnotherMemberExpireNothing(int years) {
         Removing.play((s, r) -> {
-            assertNull(r.order(new Change.SetRetention(TENANT, "", 60)));
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
             s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
-            Stream.of(s.a, s.b).forEach(machine -> machine.setClockError(years * YEAR_MILLIS));
+            s.b.setClockError(years * YEAR_MILLIS);
+            r.missetLeadersClock(years * YEAR_MILLIS);
             s.commit();
             s.never(15 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
             Stream.of(s.a, s.b).forEach(machine -> machine.setClockError(0));

@@ -59,6 +59,13 @@ final class Removing {
         return outcomes.getFirst().refusal();
     }
 
+    /** A clock that steps forward looks like a pause, and costs A its place for a while. */
+    void missetLeadersClock(long millis) {
+        s.a.setClockError(millis);
+        s.run(5 * SECOND);
+        s.within(120 * SECOND, "A leads", () -> s.replica(s.a).takesProposals());
+    }
+
     Tenant tenant() {
         return s.world.history.directory().tenant(TENANT);
     }
