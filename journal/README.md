@@ -110,6 +110,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A drill has an authority that nobody endorses](drills.md)
 - [Growing a shard retires keys](growth-retires-keys.md)
 - [Running beside an earlier release only from level 3](level-4.md)
+- [Who may remove events](removals.md)
 - [Format 4](format-4.md), and [whether it must send fewer bytes](bytes-on-separate-machines.md)
 - [Atomic appends and key delimiters](atomic-appends.md), and [the batch call](batch-call.md)
 - [An index that may be far larger than memory](small-index.md)

@@ -79,13 +79,9 @@ The index is derived from the log, so its rows are no part of this format. But a
 ## Removals
 
 Removals and holds are entries of the tenant's own shards, and have its owner tag, so other tenants' exports show only their headers.
-[A majority approves each](removals.md) before it is proposed. That entry has the encoding.
+[A majority approves each](removals.md) before it is proposed.
 
-**Age is not read from an entry's time.** That is one leader's clock: a leader that believes it is 2001 would have its events expire at once. Nor may
-followers judge a removal by their own clocks, since no rule for committing rests on one. So the leader first gathers approvals: a majority's seals on "by my
-clock and my own records, this position was committed longer ago than this policy's age". Followers check only the seals. A member's own records are a
-`CLOCK` record in its log, about once a second while it writes, and a time in each base, which a member cosigns only if it is not behind its own clock.
-Entries from before level 4 have neither. For those the order that sets the policy accepts the entries' times, and the command shows what that would remove.
+**Age is not read from an entry's time,** which is one leader's clock. It counts from [a mark that a majority approves](removals.md#the-age-of-an-event).
 
 ### Stubs
 
@@ -105,8 +101,8 @@ Two things follow, which the manual must say or the code must allow for:
 - Format 1's digest covers the batch's one salt, so its stub keeps it. Whoever guesses a whole erased event of release 0.1.0 can confirm the guess. Deleting the tenant leaves no salt.
 - A stub of 48 bytes for each event can be longer than tiny events were. Compaction must place it by its address, and not in the old bytes' room.
 
-We also considered keeping stubs out of logs: archive through the removal, and trim. That needs no change to compaction or catch-up, but it would throw away the neighbours' recent events at each erasure, and a cluster
-without an archive could erase nothing.
+**That plan for logs was dropped.** Stubs are only in the archive and in exports: a shard archives through the removal, and trims. So compaction and catch-up did not change, and a
+replica still refuses any entry without its body. The price is that a purge trims the neighbours' recent events, and that a cluster without an archive can erase nothing.
 
 ## Volumes
 
@@ -123,12 +119,11 @@ position. So index files and each base get a table with a row for each tenant: i
 
 | Of | Level 4 uses | For |
 |---|---|---|
-| Entry kinds | 4, 5; 6; 7, 8; 9 | recoveries; sections; removals and holds; a deleted tenant's stub |
+| Entry kinds | 4, 5; 6; 7, 8; 9; 10 | recoveries; sections; removals and holds; a deleted tenant's stub; time marks |
 | Directory changes | 32 to 47; 48, 49; 50 to 59 | recovery, lost nodes, leaders and rights; the key delimiter; erasure, retention and holds |
 | Directory records | 10, 11; 12 to 15 | recovery; reports of a purge |
-| Peer messages | 64 to 95; 100 to 103; 104 to 111 | recovery, flow and leaders; the archive's read-back; clocks and proofs of removal |
+| Peer messages | 64 to 95; 100 to 103; 104 to 111 | recovery, flow and leaders; the archive's read-back; approvals |
 | Requests and replies | 16; 17; 18; 19; 20; 21; 22 | an append with times; an atomic append; a batch; an event by its id; a feed by time, prefix or token; an erasure; a tenant's usage |
-| Log records | after `BASE` | `CLOCK` |
 
 A client of level 3 cannot decode `flags` above 1. So a page writes its events without their times, and lists those in a last field, which old clients ignore.
 We had planned that a new client would ask for times. But an old node refuses any request that it does not know, so every read during an upgrade would have needed a second try.

@@ -1,6 +1,7 @@
 # Removals and holds are approved before they are proposed
 
-Erasure is not finished, and nothing in the product makes a removal or a hold. This entry has the design, and says which parts exist.
+Erasing a stream, deleting a tenant and expiry are one kind of entry, a *removal*. This entry is about who may make one.
+[The purge](purge.md) then takes the bytes away, and [Formats](../docs/reference/formats.md#rulings) has the encodings.
 
 ## The problem
 
@@ -18,17 +19,6 @@ These options were compared by argument. None was measured.
 | Every removal commits, and has no effect if a hold precedes it. | A committed removal would no longer prove that a body may be missing. |
 | **A majority seals the removal first, and followers check only the seals.** | Chosen. Rights, clocks and holds are judged once. The rule for taking the entry depends only on the log. It costs a round trip and a signature at each member. |
 
-```
-Body      = Ruling, timeMillis number, control number, approvals list<Seal>
-Ruling    = u8 7, Removal  |  u8 8, Hold
-Removal   = tenantId id, tenant string, Scope, orderedBy string
-Scope     = u8 0, stream string  |  u8 1, prefix string, through number  |  u8 2 (the tenant)
-Hold      = tenantId id, tenant string, hold id, prefix string, held bool
-
-bodyDigest = H("hw4.ruling", Body)
-approved   = H("hw4.approval", cluster, shard, term number, control number, Ruling)
-```
-
 A lying leader could gather approvals, let a hold commit, and use them afterwards. So an approval names the shard's newest control entry, and is void after
 the next. A hold may be acknowledged only once a control entry after it has committed. Every replica already knows its newest control entry through restarts,
 truncations and trims, so consensus needs no new state.
@@ -37,19 +27,59 @@ truncations and trims, so consensus needs no new state.
 
 An erased stream is a head in the index, with a version that no event has and the index of the removal. An append reads its stream's head anyway. Holds in
 force, deleted tenants and the furthest expiry of each prefix are one small value in memory (`Rulings`), which the manifest and each base store.
-It grows with the number of a shard's deleted tenants, and not with its erased streams.
+It grows with a shard's deleted tenants and retentions, and not with its erased streams. A base holds 4 MiB, and one that was larger would stop the shard's
+archive for good. So the directory counts each shard's rules, and refuses an order that would take them past 2 MiB.
 
-## What remains
+## Orders
 
-The encodings, the rule for what a removal covers, the follower's checks and the store's state exist. The rest must be built in this order.
+A deletion, a retention and a hold are the authority's orders in the directory. Each second a leader compares them with its shard's log, and proposes what is
+missing (`Enforcer`). So no command has to survive, and a shard that has lost a hold gets it again. A hold counts if either the directory or the shard has it.
+A shard releases one only if the directory records that very hold as released.
 
-1. **Volumes** cannot hold these entries yet: `TenantVolume` fails on one. They belong in the chain. `BaseBuilder` must add each to the base's `Rulings`, and write the heads of erased streams.
-   Exports and `ChainAudit` must take them too, and they must count as worth archiving.
-2. **Reads and appends** must answer `erased` for such a head before they do any arithmetic with its version. Feeds and listings must report the gap.
-3. **The round of approvals**, only at level 4. A member seals only if it may answer for the shard, has committed the named control entry, has a fresh directory, and finds no hold there or in its log.
-   The leader writes a control entry after each hold. `Proposer` must note a proposed erasure as a change of its stream, or an append could go on an older lookup.
-4. **Orders.** An erasure is signed by the caller's key, with its time and the directory version that the caller knew. A member refuses one that is over ten minutes old, or from
-   before the release of a hold that covers it. It approves a release only if the directory records that very hold as released. So a hold that a recovered directory has lost stays in force on the shard.
-   A hold that the shard has lost still stops approvals through the directory, and the leader writes it again. If both have lost it, the operator must place it again.
+There can be millions of erasures, so they stay out of the directory. The caller's key signs each, and every member checks that signature. A pass would not do,
+since the leader holds it and could use it for any stream. An order is good for ten minutes. We had planned to bind it to the last release of a hold as well.
+But a client cannot prove that point without another round trip, and all that a liar gains is to carry out, within ten minutes, what the caller asked for.
 
-A removal's token must make a read wait for it, as an append's does. A read with an older token may still be served by a replica that has yet to commit the removal.
+A member first proves that its directory is current, so a revoked key or a cleared retention stops at once. The price is that removals need the directory's
+majority, which appends do not.
+
+A put-back can lose a hold from both the directory and the shard. A retention would then remove the held events within a second of the recovery, before anyone
+could place the hold again. A pause of an hour or a day would only make that less likely. So a recovery of the directory pauses expiry, with an alarm, until
+`retention resume`. An erasure is not paused, since somebody asks for each.
+
+## The age of an event
+
+| Option | Verdict |
+|---|---|
+| The entry's time | One leader that believes it is 2001 makes its events expire at once. |
+| The greatest time so far in the log | It bounds the commit from below, and safety needs a bound from above. |
+| Each member records its own clock beside its log | This was the plan. But a new member has no such records, so after moves no majority could approve anything for a whole age. |
+| A cosigned time in each base | Members would have to search the archive for each approval, and short ages would need a volume a second. |
+| **An entry that a majority approves: "this index was committed by this time"** | Chosen. It uses the round that exists, and moves, restores and recoveries carry it with the log. |
+
+A shard makes such a *time mark* each hour in which it had events, even with no retention, so that a later one finds the age of old events. Under a short
+retention it makes one every 32nd of the age, and at most one a second. Marks are thinned to a 32nd of their age, which leaves fewer than 450 after ten years.
+Events from before level 4 have only a leader's word for their time, so they age from the first mark.
+
+A member refuses a mark that is behind its own clock. The leader therefore dates it a second ahead, and doubles that after each failure, up to five minutes.
+While a leader's clock is further behind than that, or ten minutes ahead, its shard's new events do not age.
+
+## Measured
+
+Five node processes shared ten cores of a busy machine, with eight shards and a folder for the archive. A script called over HTTPS, for one tenant on four shards. This is one run.
+
+| | |
+|---|---|
+| One erasure at a time, 200 in all | 40 ms in the median, and 62 ms at most |
+| 32 callers for 10 s | 607 erasures a second |
+| `hold add` under that load | 8.3 s. All 1,563 erasures that ended after it were refused. |
+| Eight events with a retention of 5 s | hidden after 7.2 to 7.9 s |
+
+A node begins at most one read of the directory in a tick, which is the likely cause of the 40 ms. Nothing was tuned.
+
+## What went wrong
+
+- A repeated erasure gave the token of the shard's last entry, which may be another tenant's, and a read refuses such a token. The simulator found it in its first seed.
+- A leader whose clock was 20 s ahead expired nothing on a busy shard. Each second it asked for more than the others could yet approve. It now repeats its request until that is granted.
+  The first test of this passed without the fix: a clock that steps forward looks like a pause, and the leader had resigned.
+- A shard expired four tenants a second, since it began rounds only on its timer. It now begins the next as one commits, up to about 64 a second for a node.

@@ -35,7 +35,7 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
                     Map.entry(Change.SetArchive.class, SECOND_LEVEL),
                     Map.entry(Change.PreferLeaders.class, FOURTH_LEVEL),
                     Map.entry(Change.OfRules.class, FOURTH_LEVEL),
-Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
+                    Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
                     Map.entry(Change.BeginEra.class, SECOND_LEVEL),
                     Map.entry(Change.Premise.class, THIRD_LEVEL),
                     Map.entry(Change.Recall.class, THIRD_LEVEL),
@@ -52,6 +52,8 @@ Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
         if (changeOrRecord instanceof Change.CreateTenant created && !created.keyDelimiter().isEmpty()) {
             return FOURTH_LEVEL;
         }
-        return kindLevels.getOrDefault(changeOrRecord instanceof Change.OfRules ? Change.OfRules.class : changeOrRecord.getClass(), FIRST_LEVEL);
+        return kindLevels.getOrDefault(
+                changeOrRecord instanceof Change.OfRules ? Change.OfRules.class : changeOrRecord.getClass(),
+                FIRST_LEVEL);
     }
 }

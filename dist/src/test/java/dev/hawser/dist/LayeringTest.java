@@ -60,7 +60,8 @@ class LayeringTest {
             "storage", List.of("", "disk", "log", "index", "catalog", "recovery", "maintenance", "write", "impl"),
             "directory", List.of("topology", "records", "placement", "accounts", ""),
             "engine",
-            List.of("loop", "flow", "liveness", "history", "replicas", "removals", "requests", "directory", "recovery", "archive",
+            List.of("loop", "flow", "liveness", "history", "replicas", "removals", "requests", "directory", "recovery",
+                    "archive",
                     ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
