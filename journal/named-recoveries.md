@@ -127,6 +127,7 @@ The model passed at once. These came from the simulator's random recoveries, fro
 | With that rule alone, the directory never elected after a restart of all | A voter with the longer, given-up copy asked the candidate for its version, and there was no leader to rewind it. | Both rules stay. |
 | An old disk held a shard up after a rotation of the authority | A retired authority's record counted for nothing. | It counts on two members' word. |
 | A member never joined founders that had lost power at once | They had forgotten the commit. | An entry on a majority is proof too. |
+| After two recoveries, a lost cursor got `bad_token`, or could skip events by accepting the loss | The second went on from a log that was put back and had missed the first, and took it to share all its entries with the original. | A recovery shares nothing if a disk in reach or the archive has a put-back's record that the chosen log lacks. With that record lost everywhere, it is as if the command had never run. |
 | Two commands at once left a record in the archive that no history named | The later halt overtook the earlier, whose command still archived its record. | A halt keeps other commands out for 15 s. |
 
 The aim was less code, and that was missed. The leap, the accepted loss's states and the repeated vouches are gone. But halting, polling, setting aside and rewinding are new, and do what an operator did by hand, or nobody did.

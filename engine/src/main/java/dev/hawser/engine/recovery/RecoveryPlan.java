@@ -152,9 +152,14 @@ public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy>
 
     /** Unsigned. {@code archived} are the shard's records that the archive has. */
     public RecoveryRecord record(Id128 id, boolean exact, List<RecoveryRecord> archived) {
-        Stream<RecoveryRecord> seen = copies.values().stream()
-                .flatMap(copy -> Stream.of(copy.history(), copy.madeIn()));
-        return chosen().madeIn().fork(shard, new RecoveryRecord.Fork(id, chosen().last(), chosen().commit(), exact),
-                Stream.concat(seen, archived.stream()).toList(), founders());
+        List<RecoveryRecord> known = Stream.concat(
+                copies.values().stream().flatMap(copy -> Stream.of(copy.history(), copy.madeIn())), archived.stream())
+                .toList();
+        RecoveryRecord madeIn = chosen().madeIn();
+        // A log that missed the recovery from a put-back was still put back.
+        boolean missedAPutBack = known.stream().flatMap(other -> other.forks().stream())
+                .anyMatch(fork -> !fork.exact() && !madeIn.forks().contains(fork));
+        var fork = new RecoveryRecord.Fork(id, chosen().last(), chosen().commit(), exact && !missedAPutBack);
+        return madeIn.fork(shard, fork, known, founders());
     }
 }

@@ -144,6 +144,35 @@ class FeedsAcrossHistoriesTest {
         });
     }
 
+    /** C's log was put back and then took other events, at places that the reader has passed. Only the archive has the first record. */
+    @Test
+    void soDoesOneWhoseLogWasPutBackAndMissedThatRecovery() {
+        Stage.play(SHAPE, s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            List<Anchor> seen = new ArrayList<>();
+            putBack(s, () -> {
+                IntStream.range(0, 20).forEach(_ -> s.commit());
+                seen.add(end(s, s.leader(s.nodes)));
+            });
+            IntStream.range(0, 5).forEach(_ -> s.commit());
+            s.run(2 * SECOND);
+            s.c.kill();
+            RecoveryRecord first = recover(s, 0, s.allBut(s.c));
+            s.commit(s.a, s.b);
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            assertNotNull(new Salvager(s.world, s.operator).recover(0, s.nodes.stream().map(Machine::boot).toList(),
+                    List.of(first), _ -> {}, _ -> true));
+            s.commit();
+
+            Reply reply = s.ask(s.leader(s.nodes), feed(s, seen.getFirst(), 0));
+            assertEquals(0, Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version());
+            s.endsDown();
+        });
+    }
+
     private static RecoveryRecord recoverWithout(Stage s, Machine... lost) {
         List.of(lost).forEach(Machine::wipe);
         s.nodes.forEach(Machine::start);
