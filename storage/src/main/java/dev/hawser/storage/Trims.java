@@ -45,6 +45,9 @@ public interface Trims {
     /** The page from that cache, checked against its hash, or null. */
     byte @Nullable [] shelved(PageRef page);
 
+    /** The same without waiting for the disk. Instead of returning null, it throws {@link NotInMemoryException}. */
+    byte[] shelvedInMemory(PageRef page);
+
     SpoolFiles spool();
 
     /** Deletes the copies that no base names as {@link Base#kept(long) kept}. Every base must be durable, and none be on its way. */

@@ -15,12 +15,15 @@ public final class PageCache {
     /** Behind a store that hangs, a reader must go on to a call of its own, which has its deadline. */
     private static final long TURN_MILLIS = 1000;
 
+    private static final int OFFERS_A_PLACE = 32;
+
     private record Held(Object value, int bytes) {}
 
     private final long capacity;
     private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Object, Lock> turns = new ConcurrentHashMap<>();
     private long bytes;
+    private int offers;
 
     public PageCache(long capacity) {
         this.capacity = capacity;
@@ -42,6 +45,13 @@ public final class PageCache {
         for (Iterator<Held> oldest = held.values().iterator(); bytes > capacity;) {
             bytes -= oldest.next().bytes;
             oldest.remove();
+        }
+    }
+
+    /** For one of very many pages that are wanted at random. Few get into a full cache, or they would drive out those that lead to them. */
+    synchronized void offer(Object key, Object value, int weight) {
+        if (bytes + weight <= capacity || ++offers % OFFERS_A_PLACE == 0) {
+            put(key, value, weight);
         }
     }
 

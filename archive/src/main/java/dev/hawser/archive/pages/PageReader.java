@@ -61,14 +61,24 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
 
     /** The page if it is cached, or on the shelf. */
     public <T extends Decoded> @Nullable T atHand(PageRef page, Kind<T> kind) {
+        return atHand(page, kind, false);
+    }
+
+    /** The same, but one page of many is only {@link PageCache#offer offered} to the cache */
+    public <T extends Decoded> @Nullable T atHand(PageRef page, Kind<T> kind, boolean oneOfMany) {
         Object cached = cache.get(page.hash());
         if (kind.type.isInstance(cached)) {
             return kind.type.cast(cached);
         }
-        byte[] bytes = cached instanceof byte[] prefetched && page.matches(prefetched)
-                ? prefetched
-                : shelf.get().apply(page);
-        return bytes == null ? null : remember(page, bytes, kind);
+        byte[] bytes = shelf.get().apply(page);
+        if (bytes == null) {
+            return null;
+        } else if (!oneOfMany) {
+            return remember(page, bytes, kind);
+        }
+        T decoded = kind.decode.apply(bytes);
+        cache.offer(page.hash(), decoded, decoded.heapBytes());
+        return decoded;
     }
 
     /** Of bytes that have been checked. */

@@ -78,7 +78,10 @@ public final class Tables {
     /** The values that there are, in the order of the probes. For a key that is absent, a filter nearly always spares the leaf. */
     public static List<byte[]> get(PageReader pages, List<Probe> probes) {
         List<Descent> descents = new ArrayList<>(probes.size());
-        probes.forEach(probe -> descents.add(new Descent(probe)));
+        for (Probe probe : probes) {
+            boolean sameKey = !descents.isEmpty() && Arrays.equals(descents.getLast().key, probe.key);
+            descents.add(new Descent(probe, sameKey ? descents.getLast().hash : Filter.hash(probe.key)));
+        }
         List<Descent> waiting = new ArrayList<>(descents);
         waiting.removeIf(descent -> descent.endsWithoutTheStore(pages));
         while (!waiting.isEmpty()) {
@@ -117,10 +120,10 @@ public final class Tables {
         private int place;
         private byte @Nullable [] value;
 
-        Descent(Probe probe) {
+        Descent(Probe probe, long hash) {
             table = probe.table;
             key = probe.key;
-            hash = Filter.hash(key);
+            this.hash = hash;
             at = table.root();
             height = table.height();
         }
@@ -141,7 +144,8 @@ public final class Tables {
 
         boolean endsWithoutTheStore(PageReader pages) {
             while (height >= 0) {
-                TablePage page = pages.atHand(at, TablePage.KIND);
+                TablePage page = pages.atHand(at, TablePage.KIND,
+                        height == 1 && above != null && table.kept().isEmpty());
                 if (page == null) {
                     return false;
                 }

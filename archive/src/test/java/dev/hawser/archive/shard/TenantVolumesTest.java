@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Limits;
+import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.BodyPage;
@@ -22,6 +24,7 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -82,6 +85,29 @@ class TenantVolumesTest {
             }
             assertTrue(shard.waits <= (cacheBytes == 0 ? 20 : 8), shard.waits + " waits");
         }
+    }
+
+    @Test
+    void filtersThatOutgrowTheCacheDoNotDriveOutThePagesAboveThem() {
+        for (int volume = 0; volume < 7; volume++) {
+            shard.archive(shard.volume(true, 12,
+                    () -> shard.events(tenant(0), "s" + shard.random.nextInt(50), 40, new byte[1])));
+        }
+        List<PageRef> read = new ArrayList<>();
+        PageReader store = shard.pages();
+        PageReader index = new PageReader(SampleShard.SHARD, store.source(), new PageCache(40 << 10),
+                new Shelf(page -> {
+                    read.add(page);
+                    return store.bytes(page);
+                }, (_, _) -> {}));
+        ArchivedLog log = new ArchivedLog(SampleShard.CLUSTER, shard.base, index, store);
+        for (int id = 0; id < 1000; id++) {
+            Id128 stream = UnsequencedAppend.streamKey(tenant(0), "s" + shard.random.nextInt(50));
+            assertEquals(0, log.findEvent(stream, StreamHead.find(store, shard.base, stream),
+                    List.of(Id128.random(shard.random)), shard.entries.size()));
+        }
+        assertEquals(7, shard.base.index().size());
+        assertTrue(read.size() <= 7 * 1000, read.size() + " reads");
     }
 
     @Test

@@ -52,6 +52,7 @@ public final class Histories {
     final PageCache indexPages;
     public final PageCache volumePages;
     final Shelf filters;
+    final Shelf filtersInMemory;
     final Spool spool;
     public final HeadsBudget headsBudget;
     /** The shards whose copy of their streams' heads has failed its check. */
@@ -68,6 +69,7 @@ public final class Histories {
         indexPages = new PageCache(loop.settings.tailBytes() / 4);
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
         filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
+        filtersInMemory = new Shelf(loop.store.trims()::shelvedInMemory, (_, _) -> {});
         spool = new Spool(loop.store.trims().spool(), loop.platform::nanos);
         sweptAt = loop.now();
         headsBudget = new HeadsBudget(loop);

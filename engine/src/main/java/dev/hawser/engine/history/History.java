@@ -323,7 +323,8 @@ public final class History implements StoreReads {
             int shard = stored.base().shard();
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
-                    new PageReader(shard, source, shared.indexPages, readsDisk ? shared.filters : OUT_OF_REACH),
+                    new PageReader(shard, source, shared.indexPages,
+                            readsDisk ? shared.filters : shared.filtersInMemory),
                     new PageReader(shard, source, shared.volumePages), shared.spool);
             if (wait != null) {
                 lastRead = log;

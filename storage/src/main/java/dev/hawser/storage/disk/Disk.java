@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat folder of files. Nothing is durable until it is synced: a file's bytes by {@link Output#sync}, and its name
@@ -87,6 +88,11 @@ public interface Disk extends Closeable {
 
     /** The same, into the start of an array, which it returns. */
     byte[] readPart(String name, long offset, byte[] into, int length) throws IOException;
+
+    /** The same if the operating system has them all in memory, and otherwise null. It never waits for the disk. */
+    default byte @Nullable [] readPartIfCached(String name, long offset, int length) {
+        return null;
+    }
 
     /** Some bytes of a file, and where in an array they go. */
     record Part(long offset, int length, int at) {

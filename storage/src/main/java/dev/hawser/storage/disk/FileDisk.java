@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real folder, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk {
@@ -141,6 +142,11 @@ public final class FileDisk implements Disk {
     @Override
     public byte[] readPart(String name, long offset, byte[] into, int length) throws IOException {
         return parts.read(name, offset, into, length);
+    }
+
+    @Override
+    public byte @Nullable [] readPartIfCached(String name, long offset, int length) {
+        return parts.readIfCached(name, offset, length);
     }
 
     @Override

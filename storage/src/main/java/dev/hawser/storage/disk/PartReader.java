@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads small parts of large files through the operating system's cache, and does its own reading ahead. The kernel's
@@ -84,6 +85,23 @@ final class PartReader {
             bytes.asSlice(done).fill((byte) 0);
             MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, 0, into, 0, length);
             return into;
+        } finally {
+            file.release();
+        }
+    }
+
+    /** Null also if the file is not open, since opening it may wait. */
+    byte @Nullable [] readIfCached(String name, long offset, int length) {
+        OpenFile file = files.get(name);
+        if (length > SHORT_BYTES || file == null || !file.retain()) {
+            return null;
+        }
+        try {
+            MemorySegment room = SHORT_READS.get();
+            MemorySegment bytes = room.asSlice(VECTOR_BYTES, length);
+            return Libc.read(file.descriptor, bytes, offset, Libc.NO_WAIT, room.asSlice(0, VECTOR_BYTES)) == length
+                    ? bytes.toArray(ValueLayout.JAVA_BYTE)
+                    : null;
         } finally {
             file.release();
         }

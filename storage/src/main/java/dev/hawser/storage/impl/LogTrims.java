@@ -3,6 +3,7 @@ package dev.hawser.storage.impl;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.SpoolFiles;
+import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
@@ -127,6 +128,15 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     @Override
     public byte @Nullable [] shelved(PageRef page) {
         return filters.get(page);
+    }
+
+    @Override
+    public byte[] shelvedInMemory(PageRef page) {
+        byte[] bytes = filters.getFromMemory(page);
+        if (bytes == null) {
+            throw NotInMemoryException.create();
+        }
+        return bytes;
     }
 
     @Override

@@ -21,7 +21,15 @@ class SlotFileTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Disk disk = new SimulatedDisk(1).mount();
-    private final SlotFile file = new SlotFile(disk, new DiskState(disk, 0, () -> {}), "filters", MOST_BYTES);
+    private SlotFile file;
+
+    SlotFileTest() throws IOException {
+        open(MOST_BYTES);
+    }
+
+    private void open(long mostBytes) throws IOException {
+        file = new SlotFile(disk, new DiskState(disk, 0, () -> {}), "filters", mostBytes);
+    }
 
     private byte[] newPage() {
         byte[] bytes = new byte[1000];
@@ -53,6 +61,18 @@ class SlotFileTest {
         }
         assertTrue(busy.stream().allMatch(this::use));
         assertTrue(disk.size("filters") <= MOST_BYTES);
+    }
+
+    @Test
+    void theFileGrowsWithWhatItHoldsAndKeepsItThroughARestart() throws IOException {
+        open(1L << 30);
+        List<byte[]> pages = Stream.generate(this::newPage).limit(4000).toList();
+        pages.forEach(this::use);
+        assertTrue(disk.size("filters") <= 65 << 20, disk.size("filters") + " bytes");
+
+        open(1L << 30);
+        long found = pages.stream().filter(this::use).count();
+        assertTrue(found >= 3900, found + " were kept");
     }
 
     @Test
