@@ -49,7 +49,18 @@ One node, one shard, ten tenants, 1,000 streams of random 2 KB events, and a moc
 On eight quiet cores, eight streams read at 400 to 1,550 events a second after 100,000 entries, and at 1,590 to 4,070 after a million. The lowest is the first, with cold code and caches. A page waits
 for the store three to six times however short it is, so a stream of a hundred events cannot reach 2,000 a second.
 
-A feed over many shards at once was not measured. It needs a whole volume in the cache for each shard that is being read, and will fetch more where those do not fit.
+### A feed of many shards
+
+Each page of a feed takes a little from all over a volume, and the cache holds two volumes. So a feed of 64 shards fetched a volume for every page.
+
+| Option | Verdict |
+|---|---|
+| The client finishes one volume before the next | Not built. It cannot see volumes, and several readers would undo it. |
+| Fetch only the pages that are nearly due | 7.2 bytes for each in `WideScanTest`. It is the fallback. |
+| **Hold the volumes on the node's disk** (`Spool`) | 1.01 bytes for each. With room for half of the volumes, 3.9. |
+
+One node with `memory = 192MiB` had 212,000 events on 64 shards, in an archive of 497 MB. `read --all-tenants` had fetched 2,313 MB for 65,000 events when it was stopped after 20 s.
+Now it fetched 485 MB for all of them, in 14 s. Each was run once, on busy cores.
 
 ## Cold streams and random ids
 
@@ -65,6 +76,13 @@ about 25 in seven years where there were over 400. Meeting the target needs one 
 
 With cold filters and a store that takes 100 ms, none of 4,000 appends failed, and the p99 was 154 and 230 ms. A miss fetches 32 pages of filters from every table at once. A successor is not warmed beforehand.
 Decoding a page into flat arrays, and keeping the file of filters open, brought a random id from about 275 to 240 µs in a test where a rising one costs 70.
+
+In that test a miss made the append change threads, so that it was looked up three times. Pages of filters also drove out the pages above them. Now a filter that the operating system has in memory is read where the append is,
+and one in 32 gets into a full cache. That last alone took a lookup in seven tables from 14.0 reads to 6.7. Together they brought a random id from 154 to 180 µs to 108 to 136, beside 40 to 62 for a rising one, once the code was warm.
+**That is still over twice.** Of the 55 µs between them, 36 are the lookup, with a read and a hash for most tables, and about 6 are requests to the store for false matches. A batch's lookups now hold its network thread, where they were a pool's.
+
+One filter for each stream was not built. A node that joined a stream's filters would need about 500 bytes of every table for each range of ids, and again after each merge. One that made them from the ids would fetch a leaf of every table.
+So it needs a table of its own in the archive, with ids' fingerprints alone, that merges sooner than the index.
 
 ## What it costs
 

@@ -39,6 +39,24 @@ One worker under `hawser bench --mixed --rate 12000`, with two nodes and the loa
 **Wrong guess.** We took the middle row's tail for what was left of the start, but it outlasted a longer warm-up. A busy shard could get 128 events and then wait a whole round.
 A worker over HTTP does not remember its yield, so each of its pages takes a round trip or two more.
 
+## A worker that is behind
+
+In [the hour](the-hour.md) one worker fell minutes behind. On three quiet one-core nodes it did not: it kept within 0.4 s of 12,000 events a second, and caught up at 31,000. So we added one suspect at a time.
+
+The load was 15,600 a second of the mixed load on 64 shards, with no archive, and shared one core with the worker. The worker slept for 10 s, and was then watched for 25. Each cell is one run.
+
+| | Every reply 15 ms late | A loop of the lowest priority on each node's core |
+|---|---|---|
+| Before | At most 16,000 events a second; 37 s behind, and rising | 17,000 a second, and still 17 s behind |
+| The worker fetches up to eight batches at once, and keeps what a batch has no room for (`Stock`) | 34,000 a second; current after 10 s, and then within 0.2 s | **Worse:** 12,600 a second; 29 s behind, and rising |
+| And a reader of all tenants keeps a quarter of a full core, not 4% (`ScanPace`) | not run | 39,000 a second; current after 10 s, and then within 0.2 s |
+
+A batch of 1,000 took two or three round trips, each with a majority's proof, and 30% of what was fetched was dropped. Saves took under 8% of the worker's time, and the node that served it was half idle.
+The rest between scans had been hidden, since it spares pages of under 2 ms. It judges by idle time, which background work uses up, as after a fault. A throttled host still gives such a reader 3%, so it can fall behind there.
+
+A worker that was current asked 8,000 shards a second. It now rests between rounds, for half a millisecond a shard and at most 50, and asks 1,800. Its mean delay rose from about 15 ms to 40.
+A worker over HTTP keeps nothing between calls, so it still pays those round trips for each batch.
+
 ## Saves
 
 | Option | Verdict |
