@@ -107,6 +107,6 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
     Slice after(int count) {
         return new Slice(events.subList(count, events.size()), places.subList(count, places.size()),
                 ends.get(count, events.size()), end, more, filtered, false,
-                gaps.stream().filter(gap -> gap.index() > events.get(count - 1).index()).toList());
+                gaps.stream().filter(gap -> gap.index() > events.get(count - 1).index()).toList(), unranked);
     }
 }
