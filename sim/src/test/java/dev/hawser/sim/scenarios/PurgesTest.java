@@ -8,6 +8,7 @@ import static dev.hawser.sim.scenarios.WipesTest.markAndArchive;
 import static dev.hawser.sim.scenarios.WipesTest.markedObjects;
 import static dev.hawser.sim.scenarios.WipesTest.objects;
 import static dev.hawser.sim.scenarios.WipesTest.wipe;
+import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -31,6 +32,7 @@ import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Remains;
 import dev.hawser.protocol.log.Removal;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 /** A purge takes out of the store what was removed, and never the only copy of anything else. */
 class PurgesTest {
     private static final String NEIGHBOUR = "neighbour";
+    private static final String EDITION = "purged/0/\\w+-1/.*";
 
     @Test
     void anOriginalStaysUntilItsEditionHasBeenReadBack() {
@@ -46,9 +49,9 @@ class PurgesTest {
             new Removing(s).erase(Stage.STREAM);
             ShardPurge purge = begin(s);
             Base newest = flush(s, Archiver.Depth.VOLUME);
-            s.world.archive.hide(name -> name.matches("purged/0/\\w+-1/.*"));
+            s.world.archive.hide(name -> name.matches(EDITION));
             assertNotNull(purge.run(newest, (_, _) -> true, false).damage());
-            Archiving.objects(s).keySet().removeIf(name -> name.matches("purged/0/\\w+-1/.*"));
+            Archiving.objects(s).keySet().removeIf(name -> name.matches(EDITION));
             s.world.archive.heal();
             assertReads(s, 1);
 
@@ -101,6 +104,22 @@ class PurgesTest {
 
             assertNull(begin(s).run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, false).damage());
             assertEquals(List.of(), markedObjects(s));
+        });
+    }
+
+    @Test
+    void aNodeWithAnOldLogDoesNotMakeUpForALostEdition() {
+        playWithNeighbour(s -> {
+            s.c.kill();
+            s.moveAndWait(s.a, s.b, s.d);
+            long through = eraseAndPurge(s);
+            s.world.archive.hide(name -> name.matches(EDITION));
+            s.c.start();
+            s.recover();
+            var _ = s.c.boot().engine().wipe(Map.of(0, through));
+            s.run(60 * SECOND);
+            assertEquals(List.of(), markedObjects(s));
+            s.world.archive.heal();
         });
     }
 
