@@ -110,16 +110,18 @@ class PurgesTest {
     @Test
     void aNodeWithAnOldLogDoesNotMakeUpForALostEdition() {
         playWithNeighbour(s -> {
+            long through = s.replica(s.c).log().archived().through();
             s.c.kill();
-            s.moveAndWait(s.a, s.b, s.d);
-            long through = eraseAndPurge(s);
+            eraseAndPurge(s);
             s.world.archive.hide(name -> name.matches(EDITION));
+            s.isolate(s.c);
             s.c.start();
-            s.recover();
+            s.run(SECOND);
             var _ = s.c.boot().engine().wipe(Map.of(0, through));
             s.run(60 * SECOND);
             assertEquals(List.of(), markedObjects(s));
             s.world.archive.heal();
+            s.network.heal();
         });
     }
 
