@@ -2,8 +2,8 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;

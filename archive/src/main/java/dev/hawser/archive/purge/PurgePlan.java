@@ -1,6 +1,7 @@
 package dev.hawser.archive.purge;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.shard.StreamHead;

@@ -3,6 +3,7 @@ package dev.hawser.archive.purge;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedRemovals;
 import dev.hawser.archive.shard.VolumeContents;

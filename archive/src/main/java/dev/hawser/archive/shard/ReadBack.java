@@ -2,8 +2,8 @@ package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
 import dev.hawser.archive.volume.VolumeBuffer;

@@ -13,7 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.Edition;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.purge.PurgeMarks;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;

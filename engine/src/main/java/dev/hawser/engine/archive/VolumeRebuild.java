@@ -1,8 +1,8 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.LogOrderReader;
 import dev.hawser.archive.shard.LogOrderReader.Piece;

@@ -1,6 +1,5 @@
-package dev.hawser.archive.purge;
+package dev.hawser.archive.pages;
 
-import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.Base;
@@ -17,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** How far purges say that they have come in a shard. It is only the store's word, so it may spare work or refuse it, and never lets anything go. */
+/** How far purges say that they have come in a shard. It is only the store's word, so no purge deletes anything on it. */
 public final class PurgeMarks {
     private static final String BEGUN = "begun/";
     private static final String DONE = "done/";
@@ -53,23 +52,23 @@ public final class PurgeMarks {
     }
 
     /** An edition that it wrote after the later purge had been there would hold events that the other has deleted. */
-    static void requireNotOvertaken(ShardObjects objects, long through) {
+    public static void requireNotOvertaken(ShardObjects objects, long through) {
         if (begunThrough(objects) > through) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "by " + ShardObjects.purgedFolder(objects.shard())
                     + BEGUN + ", a purge of later removals has overtaken this one; run it again");
         }
     }
 
-    static void begin(ShardObjects objects, Base swept) {
+    public static void begin(ShardObjects objects, Base swept) {
         put(objects, name(BEGUN, swept), List.of());
     }
 
-    static void finish(ShardObjects objects, Base swept, List<String> replaced) {
+    public static void finish(ShardObjects objects, Base swept, List<String> replaced) {
         put(objects, name(DONE, swept), replaced);
     }
 
     /** The names of the originals that finished purges have replaced. One that is there again has been put back from a copy. */
-    static Set<String> replaced(ShardObjects objects) {
+    public static Set<String> replaced(ShardObjects objects) {
         return done(objects)
                 .flatMap(mark -> new String(objects.store().get(mark.name(), 0, Math.clamp(mark.size(), 0, MOST_BYTES)),
                         StandardCharsets.US_ASCII).lines())
@@ -81,7 +80,7 @@ public final class PurgeMarks {
     }
 
     /** Whether a purge ended under that very base, and not under one of a history that has been given up. */
-    static Predicate<Base> finished(ShardObjects objects) {
+    public static Predicate<Base> finished(ShardObjects objects) {
         Set<String> names = done(objects)
                 .map(ObjectStore.Item::name).collect(Collectors.toSet());
         return base -> base.isSwept() && names.contains(name(DONE, base));
