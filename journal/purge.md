@@ -19,6 +19,9 @@ Editions are numbered by how far their removals reach. A purge deletes only what
 
 A reader pays for this. It learns of an edition by missing the original, and then lists and fetches. It needs the chain for each entry of a changed page.
 
+No hash covers a stub's keys of ids or its size. The certified index still says that an id was used, so a store that forges them cannot have an event written twice. But it can make a late retry of a purged event
+fail, or get the version of another event in the same entry, and it can change the usage of purged events from before level 4.
+
 ## Ids in heads
 
 | Option | Verdict |
