@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Gap;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,26 @@ class ReadAheadTest {
             assertTrue(more || page.through() >= committedBefore);
         }
         assertTrue(guesses.get() > 10);
+    }
+
+    @Test
+    void aPartOfAGuessHasItsOwnGaps() {
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            long after = ((Request.Feed) request).after();
+            return CompletableFuture
+                    .completedFuture(new Reply.FeedPage(page(after, after + 10, true).events(), after + 10, true,
+                            List.of(new Anchor(after, 7), new Anchor(after + 5, 7)), Anchor.UNKNOWN, List.of(),
+                            LongStream.of(5, 6).mapToObj(at -> new Gap("t", "s", Gap.Reason.ERASED, after + at, 0, 1))
+                                    .toList()));
+        });
+        BiFunction<Integer, Integer, List<Long>> gaps = (after,
+                limit) -> ((Reply.FeedPage) ahead
+                        .send(new Request.Feed("a", "t", null, 0, after, limit, 0, new Anchor(after, 7))).join()).gaps()
+                        .stream().map(Gap::index).toList();
+        assertEquals(List.of(5L, 6L), gaps.apply(0, 100));
+        assertEquals(List.of(15L, 16L), gaps.apply(10, 100));
+        assertEquals(List.of(25L), gaps.apply(20, 10));
+        assertEquals(List.of(26L), gaps.apply(25, 100));
     }
 
     @Test
