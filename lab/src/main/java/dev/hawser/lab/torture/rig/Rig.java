@@ -247,13 +247,13 @@ public final class Rig implements Closeable {
         return Objects.requireNonNull(archive);
     }
 
-    /** Whether nodes reach the archive through {@link #front}, and not as a folder. */
     /** The archive, and the members' data folders. */
     public List<Path> foldersWithEvents() {
         return Stream.concat(Stream.of(archive().objects), members().stream().map(node -> cluster.node(node).data()))
                 .toList();
     }
 
+    /** Whether nodes reach the archive through {@link #front}, and not as a folder. */
     public boolean hasFront() {
         return front != null;
     }
