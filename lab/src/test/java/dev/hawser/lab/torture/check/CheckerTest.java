@@ -72,6 +72,15 @@ class CheckerTest {
                 List.of(1L, 1L), duplicate, "token");
     }
 
+    /** Each step is its act, its code, its start and its end. */
+    private static Line[] removal(String steps) {
+        return Stream.of(steps.split(", ")).map(step -> step.split(" "))
+                .map(words -> new Line.Removal(
+                        new Call(1, Long.parseLong(words[2]), Long.parseLong(words[3]), CLIENT, 0, words[1], null), S,
+                        Line.Removal.Act.valueOf(words[0])))
+                .toArray(Line[]::new);
+    }
+
     private static Line posted(Line.Leg... legs) {
         return new Line.Posted("bank", "r", "t", List.of(legs));
     }
@@ -332,6 +341,19 @@ class CheckerTest {
                     givenUp(CLIENT, 0, 3_100_000, "unavailable")),
             good("its stall ends as they begin to be held", new Line.Hold(8_000_000, 60_000_000, 3000),
                     givenUp(CLIENT, 0, 9_000_000, "unavailable")),
+            good("a stream is erased during a purge",
+                    removal("READ ok 1 2, FOUND ok 3 9, ORDER ok 4 5, READ erased 6 7")),
+            good("an unknown erasure lands late", removal("ORDER outcome_unknown 1 2, READ ok 3 4, READ erased 5 6")),
+            good("an erasure wins a race with a hold", removal("HOLD ok 1 4, ORDER ok 2 5, READ erased 6 7")),
+            good("an erasure follows a release",
+                    removal("HOLD ok 1 2, READ ok 3 4, RELEASE outcome_unknown 5 6, ORDER ok 7 8")),
+            bad("a refused erasure lands", Rule.REMOVED_UNORDERED, removal("ORDER held 1 2, READ erased 3 4")),
+            bad("an erasure passes a hold", Rule.HOLD_IGNORED, removal("HOLD ok 1 2, ORDER ok 3 4, RELEASE ok 5 6")),
+            bad("it lands after the hold was confirmed", Rule.HOLD_IGNORED,
+                    removal("ORDER outcome_unknown 1 2, HOLD ok 3 4, READ ok 5 6, READ erased 7 8")),
+            bad("an erased stream is read", Rule.CAME_BACK, removal("ORDER ok 1 2, READ ok 3 4")),
+            bad("a purge leaves its bytes", Rule.NOT_GONE, removal("ORDER ok 1 2, FOUND ok 3 4")),
+            bad("a kept stream reads as empty", Rule.LOST, removal("READ empty 1 2")),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
 
     @TestFactory
