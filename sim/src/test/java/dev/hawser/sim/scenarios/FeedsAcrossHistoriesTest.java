@@ -17,6 +17,7 @@ import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -144,9 +145,18 @@ class FeedsAcrossHistoriesTest {
         });
     }
 
-    /** C's log was put back and then took other events, at places that the reader has passed. Only the archive has the first record. */
     @Test
     void soDoesOneWhoseLogWasPutBackAndMissedThatRecovery() {
+        recoverFromALogThatMissedAPutBack(true);
+    }
+
+    @Test
+    void butNotIfEveryRecordOfThatRecoveryIsLost() {
+        KnownBug.shows("where the reader goes on", () -> recoverFromALogThatMissedAPutBack(false));
+    }
+
+    /** C's log was put back and then took other events, at places that the reader has passed. No disk keeps the first record. */
+    private static void recoverFromALogThatMissedAPutBack(boolean isRecordArchived) {
         Stage.play(SHAPE, s -> {
             s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
             s.recover();
@@ -164,11 +174,12 @@ class FeedsAcrossHistoriesTest {
             s.nodes.forEach(Machine::start);
             s.run(5 * SECOND);
             assertNotNull(new Salvager(s.world, s.operator).recover(0, s.nodes.stream().map(Machine::boot).toList(),
-                    List.of(first), _ -> {}, _ -> true));
+                    isRecordArchived ? List.of(first) : List.of(), _ -> {}, _ -> true));
             s.commit();
 
             Reply reply = s.ask(s.leader(s.nodes), feed(s, seen.getFirst(), 0));
-            assertEquals(0, Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version());
+            assertEquals(0, Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version(),
+                    "where the reader goes on");
             s.endsDown();
         });
     }
