@@ -174,6 +174,24 @@ class TrimTest {
         }
     }
 
+    @Test
+    void theIndexStopsGrowingOnOneStepOfEachJobNowAndThen() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        List<Runnable> resting = new ArrayList<>();
+        s.store.paceWith((_, step, next) -> step.run() && resting.add(next));
+        long early = 0;
+        for (int round = 0; round < 100; round++) {
+            appendBlocks(s, 100);
+            trimAllBut(s, 200);
+            List.copyOf(resting).forEach(Runnable::run);
+            resting.clear();
+            s.tick(1);
+            long bytes = s.files("index-").stream().mapToLong(s.disk::usedBytes).sum();
+            early = round < 12 ? Math.max(early, bytes) : early;
+            assertTrue(bytes < 2 * early, bytes + " bytes at round " + round + ", after " + early);
+        }
+    }
+
     /** Of 64 groups, and with next to no scrub. */
     private SteppedStore storeWithLargerSegments() throws IOException {
         SteppedStore s = new SteppedStore(1);

@@ -113,6 +113,10 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     @Override
     public byte @Nullable [] kept(int shard, PageRef page) {
         try {
+            // Most often it is missing, and then needs no large array.
+            if (disk.size(name(shard, page.object())) < page.end()) {
+                return null;
+            }
             byte[] bytes = WholeFiles.read(disk, name(shard, page.object()), page.offset(), page.length());
             return page.matches(bytes) ? bytes : null;
         } catch (IOException missing) {

@@ -30,6 +30,10 @@ public final class IndexFiles {
     private static final int MERGED_PER_ADDED = 2;
     /** The same for a memtable's files, which are then done well before the next memtable is full. */
     private static final int WRITTEN_PER_ADDED = 2;
+    /** The same for purges, which go through their files twice. */
+    private static final int PURGED_PER_ADDED = 4;
+    /** Nothing waits for them, so they may first fall behind by this for each event of a memtable, which is about two memtables. */
+    private static final long WORDS_OF_GRACE = 32;
 
     /** {@code began} is {@link Index#wordsAdded} at its start. */
     private record Merge(List<IndexTable> inputs, TableBuilder builder, long began) {}
@@ -40,6 +44,7 @@ public final class IndexFiles {
     private final long secret;
     private final int mergeWidth;
     private final int stepWords;
+    private final long graceWords;
     private final TableBuilder.Source builders;
     private final ResidentParts resident;
     private final Purges purges;
@@ -51,6 +56,8 @@ public final class IndexFiles {
     /** The next step of each kind is late once {@link Index#wordsAdded} has passed these. */
     private volatile long writeDueAt = Long.MAX_VALUE;
     private volatile long mergeDueAt = Long.MAX_VALUE;
+    /** It carries over from one purge to the next. */
+    private long purgeDueAt = Long.MAX_VALUE;
     /** The first part of a purge. */
     private @Nullable LiveCount counting;
 
@@ -61,6 +68,7 @@ public final class IndexFiles {
         this.secret = secret;
         mergeWidth = settings.mergeWidth();
         stepWords = settings.indexStepWords();
+        graceWords = WORDS_OF_GRACE * settings.memtableEvents();
         builders = new TableBuilder.Source(disk, state, secret, settings.indexSyncWords());
         resident = new ResidentParts(disk, index, settings.residentIndexBytes());
         purges = new Purges(settings, this::areFree);
@@ -166,6 +174,8 @@ public final class IndexFiles {
         if (counting == null && !merges.containsKey(PURGE)) {
             List<IndexTable> inputs = purges.choose(index.view(), live);
             counting = inputs.isEmpty() ? null : new LiveCount(inputs, live);
+            purgeDueAt = counting == null ? Long.MAX_VALUE : Math.min(purgeDueAt, index.wordsAdded() + graceWords);
+            noteWhenDue();
         }
         return !merges.isEmpty() || counting != null;
     }
@@ -195,23 +205,26 @@ public final class IndexFiles {
         return dueAt != Long.MAX_VALUE && index.wordsAdded() > dueAt;
     }
 
-    /** A purge only gives space back, and is never late. */
+    private void noteWhenDue() {
+        mergeDueAt = merges.entrySet().stream().mapToLong(this::dueAt).reduce(purgeDueAt, Math::min);
+    }
+
     private long dueAt(Map.Entry<Long, Merge> keyed) {
         Merge merge = keyed.getValue();
         return keyed.getKey() == PURGE
-                ? Long.MAX_VALUE
+                ? purgeDueAt
                 : merge.began + merge.builder.steps() * stepWords / MERGED_PER_ADDED;
     }
 
     /** Takes a merge a little further, and returns whether that has changed the set of files. */
     public boolean stepMerge() throws IOException {
-        LiveCount count = counting;
-        if (count != null && merges.isEmpty()) {
-            return stepCount(count);
-        }
-        long key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).findFirst()
-                .orElseGet(merges::firstEntry).getKey();
+        long key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).map(Map.Entry::getKey).findFirst()
+                .orElseGet(() -> merges.isEmpty() || isPast(purgeDueAt) ? PURGE : merges.firstKey());
+        purgeDueAt += key == PURGE ? stepWords / PURGED_PER_ADDED : 0;
         try {
+            if (key == PURGE && counting != null) {
+                return stepCount(counting);
+            }
             Merge merge = Objects.requireNonNull(merges.remove(key));
             IndexTable merged = merge.builder.step(stepWords);
             if (merged == null) {
@@ -221,7 +234,7 @@ public final class IndexFiles {
             }
             return merged != null;
         } finally {
-            mergeDueAt = merges.entrySet().stream().mapToLong(this::dueAt).min().orElse(Long.MAX_VALUE);
+            noteWhenDue();
         }
     }
 

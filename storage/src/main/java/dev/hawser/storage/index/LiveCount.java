@@ -23,21 +23,22 @@ final class LiveCount {
     /** Reads about so many words, and returns whether all are counted. */
     boolean step(int words) {
         List<Section> sections = tables.getFirst().layout.kind().sections();
-        Section section = sections.get(place % sections.size());
-        TableSection source = tables.get(place / sections.size()).section(section);
-        long[] groups = source
-                .roomForGroups(Math.ceilDiv(Math.min(words, MOST_WORDS), TableLayout.GROUP_ROWS * section.words));
-        for (long until = Math.min(source.rows(), read + Math.ceilDiv(words, section.words)); read < until;) {
+        for (long left = words; left > 0 && place < tables.size() * sections.size();) {
+            Section section = sections.get(place % sections.size());
+            TableSection source = tables.get(place / sections.size()).section(section);
+            long[] groups = source
+                    .roomForGroups(Math.ceilDiv(Math.min(words, MOST_WORDS), TableLayout.GROUP_ROWS * section.words));
             int count = source.readInOrder(read, groups);
             for (int row = 0; row < count; row++) {
                 rows[section.ordinal()] += live.test(section, groups,
                         (int) TableLayout.rowOffset(row, section.words) / Long.BYTES) ? 1 : 0;
             }
+            left -= (long) count * section.words;
             read += count;
-        }
-        if (read == source.rows()) {
-            place++;
-            read = 0;
+            if (read == source.rows()) {
+                place++;
+                read = 0;
+            }
         }
         return place == tables.size() * sections.size();
     }
