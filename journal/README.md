@@ -110,7 +110,6 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A drill has an authority that nobody endorses](drills.md)
 - [Growing a shard retires keys](growth-retires-keys.md)
 - [Running beside an earlier release only from level 3](level-4.md)
-- [Who may remove events](removals.md)
 - [Format 4](format-4.md), and [whether it must send fewer bytes](bytes-on-separate-machines.md)
 - [Atomic appends and key delimiters](atomic-appends.md), and [the batch call](batch-call.md)
 - [An index that may be far larger than memory](small-index.md)
@@ -119,6 +118,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What limits the flat path on separate machines](flat-path-on-separate-machines.md)
 - [A feed pays for what it asks for](narrow-feeds.md), [readers of thousands of shards](wide-feeds.md), and [their lag](position-lag.md)
 - [One index past which nobody trims](read-back-index.md), and [volumes by tenant and stream](volumes-by-tenant.md)
+- Erasure: [who may order it](removals.md), [what calls then answer](answers-after-removal.md), and how bytes leave [the nodes](wipes.md) and [the archive](purge.md)
 - [Consumers' keys, and keys that expire](keys-that-expire.md)
 - [The Java client as one jar](client-jar.md), [a TypeScript client](typescript-client.md), and [connectors for Kafka Connect](kafka.md)
 - [Windows follow the commit time](windows-follow-commit-time.md), and [filling long links](long-links.md)
