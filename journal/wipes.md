@@ -23,8 +23,12 @@ A replica gives up its log only after [reading its volumes back](read-back-index
 delete its log. It now takes the base that the purge's mark in the store names, and requires what was kept to hash to its own certified chain. That base is not checked against a certificate. Whoever can both delete objects and write a false base can
 make a replica give up its copy, as they could by deleting just after a reading.
 
+A tester then put every data folder back to before a purge. The shard could never archive again, since the purge had deleted its base's heads, and an untrimmed log served the purged stream.
+A recovery now refuses a copy from before the shard's last purge. The archive always has more than such a copy, so the remedy is a restore.
+
 ## Limits
 
+- `--without-archive` cannot see a purge, and so skips that refusal. Folders that are all put back may also serve before the command is run.
 - A wipe deletes files. What a file system, a snapshot or a drive keeps of deleted blocks is out of reach, and so is freed memory, which includes the buffer of recent writes.
 - A leader can copy trimmed entries out of the archive when no base can be proved and the shard has no majority without that member. It cannot do so past a purged entry. Such a shard waits for another member, or for a recovery.
 - After its index is rebuilt, a node cannot know what it had wiped. It wipes the purged shards that it hosts again, and the others at the next purge.

@@ -349,7 +349,7 @@ public sealed interface Request {
                 "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
                 "recovery-directory-lacks", "recovery-node-orders", "recovery-accept-loss", "recovery-halt",
                 "recovery-archived-orders",
-                "recovery-archived-ends", "recovery-found");
+                "recovery-archived-ends", "recovery-archived-purges", "recovery-found");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -68,7 +68,17 @@ final class RecoveryArchive {
 
     /** By shard, the last entry that a certificate of any history covers. */
     Map<Integer, Long> ends(List<Integer> shards) {
-        List<Long> ends = inBatches(RecoveryArchiveOperations.ENDS, shards, Shards::write).stream()
+        return indexes(RecoveryArchiveOperations.ENDS, shards);
+    }
+
+    /** By shard, the entry that a copy must have to be from after its last purge, or 0. */
+    Map<Integer, Long> purges(List<Integer> shards) {
+        return indexes(RecoveryArchiveOperations.PURGES,
+                shards.stream().filter(shard -> shard != Shards.DIRECTORY).toList());
+    }
+
+    private Map<Integer, Long> indexes(String operation, List<Integer> shards) {
+        List<Long> ends = inBatches(operation, shards, Shards::write).stream()
                 .flatMap(reply -> WireReader.leading(reply, in -> in.list(shards.size(), WireReader::number)).stream())
                 .toList();
         return IntStream.range(0, Math.min(ends.size(), shards.size())).boxed()

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class Salvage {
     private static final int SHARDS_AT_ONCE = 256;
     /** While its members join the new history, a shard looks as if it needed an operator. */
     private static final Duration SETTLING = Duration.ofSeconds(20);
+    /** Such a copy would bring removed events back, and the purge has deleted the heads that its next volume needs. */
+    private static final String BEFORE_A_PURGE = "from before the last `hawser archive purge`. The archive has more, so restore the"
+            + " cluster from it with `hawser cluster restore`";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
@@ -126,7 +130,9 @@ final class Salvage {
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
             var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
-            if (directoryIsDue && !consent.putBack && !consent.dryRun) {
+            if (consent.putBack) {
+                requireCopiesFromAfterPurges();
+            } else if (directoryIsDue && !consent.dryRun) {
                 keepArchivedOrders();
             }
             status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), consent.putBack,
@@ -180,6 +186,30 @@ final class Salvage {
         }
         Roster afterwards = roster.recoveringFrom(applied);
         return afterwards.equals(roster) ? Roster.EMPTY : afterwards;
+    }
+
+    /** Before the directory is recovered, since a restore needs its later orders. */
+    private void requireCopiesFromAfterPurges() {
+        Map<Integer, Long> purges = purges(status.shards().stream().map(ShardStatus::id).toList());
+        List<Integer> purged = purges.keySet().stream().filter(shard -> purges.getOrDefault(shard, 0L) > 0).sorted()
+                .toList();
+        Map<Integer, Map<Integer, LogCopy>> copies = new RecoveryCalls(admin).copies(holders(purged), purged);
+        List<Integer> early = purged.stream()
+                .filter(shard -> copies.containsKey(shard) && copies.get(shard).values().stream()
+                        .allMatch(copy -> copy.commit() < purges.getOrDefault(shard, 0L)))
+                .toList();
+        if (!early.isEmpty()) {
+            throw CliException.failed(
+                    "nothing was recovered, since the copies of " + Names.shards(early) + " are " + BEFORE_A_PURGE);
+        }
+    }
+
+    private Map<Integer, Long> purges(List<Integer> shards) {
+        try {
+            return consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
+        } catch (CliException failure) {
+            throw storeIsDown(failure);
+        }
     }
 
     private NodeOrders appliedOrders() {
@@ -263,7 +293,7 @@ final class Salvage {
     private void recover(List<Integer> due) throws InterruptedException {
         RecoveryCalls calls = new RecoveryCalls(admin);
         requireThisRelease(holders(due));
-        List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due)));
+        List<RecoveryPlan> plans = withoutLostMoves(afterPurges(plan(due, calls.copies(holders(due), due))));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
         if (!warned && !shards.isEmpty()
                 && status.reports().values().stream().allMatch(node -> node.version().level() < Build.FOURTH_LEVEL)) {
@@ -302,6 +332,13 @@ final class Salvage {
         calls.found(command, nodes, List.copyOf(records.keySet()));
         made.addAll(records.keySet());
         records.values().forEach(plan -> report.accept(Step.of(plan, ends, RecoveryRecord.name(history))));
+    }
+
+    private List<RecoveryPlan> afterPurges(List<RecoveryPlan> plans) {
+        Map<Integer, Long> purges = purges(plans.stream().map(RecoveryPlan::shard).toList());
+        Predicate<RecoveryPlan> isEarly = plan -> plan.chosen().commit() < purges.getOrDefault(plan.shard(), 0L);
+        plans.stream().filter(isEarly).forEach(plan -> leave(plan.shard(), "its best copy is " + BEFORE_A_PURGE));
+        return plans.stream().filter(isEarly.negate()).toList();
     }
 
     /** A log with a move that the directory has lost is of no use until that is ordered again, and may then need no recovery. */

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StreamAppend;
@@ -123,6 +124,63 @@ class GoneTest {
             assertEquals("gone", state(cluster));
             assertEquals(List.of(), Markers.find(dir, REMOVED));
         }
+    }
+
+    @Test
+    void foldersFromBeforeThePurgeCannotBePutBackButLaterOnesCan() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            writeAndRemove(cluster);
+            copyFolders(cluster, "before");
+            cluster.ok("archive purge");
+            copyFolders(cluster, "after");
+            putBack(cluster, "before");
+            cluster.refused("node vouch --accept-loss --put-back --timeout 30",
+                    "nothing was recovered, since the copies of shard 0");
+            putBack(cluster, "after");
+            cluster.ok("node vouch --accept-loss --put-back");
+            assertAnswers(cluster);
+            assertEquals(List.of(), Markers.find(dir, REMOVED));
+        }
+    }
+
+    @Test
+    void aShardIsNotRecoveredFromAMemberThatMissedThePurge() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            writeAndRemove(cluster);
+            cluster.stop(3);
+            cluster.refused("archive purge", "the archive and the other nodes are purged");
+            cluster.stop(1, 2);
+            cluster.emptyDisk(1);
+            cluster.emptyDisk(2);
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("--accept-loss");
+            String said = cluster.run("node vouch 1 2 --accept-loss --timeout 30").err();
+            assertTrue(said.contains("Still down: shard 0, since its best copy is from before the last"), said);
+            cluster.stop(1, 2, 3);
+            cluster.ok(Vaults.restore(dir.resolve("vault"), dir.resolve("new"), 3));
+        }
+        try (var cluster = Vaults.restored(dir.resolve("new"), 4, 5, 6)) {
+            assertAnswers(cluster);
+        }
+    }
+
+    private void copyFolders(OperatedCluster cluster, String name) throws Exception {
+        cluster.stop(1, 2, 3);
+        for (int node = 1; node <= 3; node++) {
+            Vaults.copy(cluster.bundle(node).resolve("data"), dir.resolve(name + node));
+        }
+        cluster.start(1, 2, 3);
+        cluster.awaitAtRest();
+    }
+
+    private void putBack(OperatedCluster cluster, String name) throws Exception {
+        cluster.stop(1, 2, 3);
+        for (int node = 1; node <= 3; node++) {
+            Folders.delete(cluster.bundle(node).resolve("data"));
+            Files.move(dir.resolve(name + node), cluster.bundle(node).resolve("data"));
+        }
+        cluster.start(1, 2, 3);
+        cluster.awaitSaying("3 of 3 nodes answer");
     }
 
     /** Half of the events are archived before they are removed. Some share their entry with a stream that is kept. */

@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.RecoveryItem;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.history.ArchiveHealth;
@@ -29,6 +30,7 @@ import java.util.stream.Gatherers;
 public final class RecoveryArchiveOperations {
     public static final String ORDERS = "recovery-archived-orders";
     public static final String ENDS = "recovery-archived-ends";
+    public static final String PURGES = "recovery-archived-purges";
     private static final int CALLS_AT_ONCE = 32;
 
     private final Engine engine;
@@ -44,8 +46,11 @@ public final class RecoveryArchiveOperations {
         operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
         operations.registerForAuthority(ORDERS, (_, _) -> archive.withCatalog(archive::takeOrders));
+        operations.registerForAuthority(PURGES, (_, call) -> archive
+                .withCatalog(catalog -> indexes(items(call, Shards::read), shard -> archive.purgeEnd(catalog, shard))));
         operations.registerForAuthority(ENDS,
-                (_, call) -> archive.withCatalog(catalog -> ends(catalog, items(call, Shards::read))));
+                (_, call) -> archive.withCatalog(catalog -> indexes(items(call, Shards::read),
+                        shard -> catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L))));
     }
 
     /** Brings this node's copy of the directory as far as the archive's. Returns why it could not, or an empty text. */
@@ -63,10 +68,18 @@ public final class RecoveryArchiveOperations {
         }
     }
 
-    private static byte[] ends(Catalog catalog, List<Integer> shards) {
+    /** The end of the volume that the last purge cut after its sweep, which has the swept base's certificate; or 0. */
+    private long purgeEnd(Catalog catalog, int shard) {
+        long swept = PurgeMarks.begunThrough(engine.histories().objects(shard));
+        return swept == 0
+                ? 0
+                : catalog.certificates(shard).mapToLong(Catalog::through).takeWhile(end -> end > swept).min()
+                        .orElse(swept);
+    }
+
+    private static byte[] indexes(List<Integer> shards, Function<Integer, Long> ofShard) {
         return new WireWriter().list(shards.stream()
-                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE,
-                        shard -> catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L)))
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, ofShard))
                 .toList(), (end, out) -> out.number(end)).toBytes();
     }
 
