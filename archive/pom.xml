@@ -24,5 +24,11 @@
       <artifactId>zstd-jni</artifactId>
       <classifier>${zstd.platform}</classifier>
     </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

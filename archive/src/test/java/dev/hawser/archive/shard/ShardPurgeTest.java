@@ -30,11 +30,16 @@ import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Remains;
+import dev.hawser.protocol.log.Stubs;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.testkit.KnownBug;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +115,54 @@ class ShardPurgeTest {
             other.purge();
             other.assertPurged();
         });
+    }
+
+    @Test
+    void oneThatIsOvertakenDuringAnUploadBringsNothingBack() {
+        removing.erase(0, "s3");
+        AtomicInteger overtaken = new AtomicInteger();
+        Function<Boolean, ShardPurge.Outcome> slow = removing.prepare(() -> {
+            if (removing.editions().size() == 1
+                    && !removing.stored
+                            .containsKey(removing.editions().getFirst().replaceFirst("purged(.*)/.*", "shards$1"))
+                    && overtaken.getAndIncrement() == 0) {
+                removing.delete(2);
+                removing.purge();
+                removing.assertPurged();
+            }
+        });
+        assertThrows(StoreException.class, () -> slow.apply(false));
+        KnownBug.shows("are back",
+                () -> assertTrue(removing.leftOver().isEmpty(), "the deleted tenant's events are back"));
+    }
+
+    @Test
+    void aStubWhoseKeysAreSwappedIsRefused() {
+        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "old", 2, new byte[1])));
+        Base base = shard.base;
+        Entry last = shard.entries.getLast();
+        removing.expire(0, "old", last.index());
+        removing.purge();
+
+        Coverage expired = (_, _, _) -> Remains.ID_KEYS;
+        WireWriter stub = new WireWriter();
+        Stubs.strip(last, expired).write(stub);
+        List<String> keys = last.body().sections().getFirst().unsequenced().eventKeys().stream()
+                .map(key -> HexFormat.of().formatHex(key.write(new WireWriter()).toBytes())).toList();
+        Entry swapped = Entry.readWithStubs(CLUSTER, new WireReader(HexFormat.of().parseHex(HexFormat.of()
+                .formatHex(stub.toBytes()).replaceFirst("(" + keys.get(0) + ")(.*)(" + keys.get(1) + ")", "$3$2$1"))));
+        ObjectId edition = shard.objects.editions(new ObjectId(base.attempt(), 1)).getFirst();
+        SortedMap<Integer, byte[]> forged = new TreeMap<>();
+        new VolumeContents(
+                shard.objects, base, ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), (_, _) -> true)
+                .read(edition, expired).forEach(page -> forged.put(page.offset(),
+                        new PurgedPage(page.content().entries().stream()
+                                .map(entry -> entry.index() == last.index() ? swapped : entry).toList(), null)
+                                .stripped(expired)));
+        shard.memory.put(shard.objects.name(edition.inEdition(edition.edition() + 1)), Edition.of(forged));
+
+        KnownBug.shows("nothing was thrown",
+                () -> assertThrows(StoreException.class, () -> shard.log().entry(last.index())));
     }
 
     private static void forEachChange(Consumer<RemovingShard> interruption) {
