@@ -44,7 +44,7 @@ A member first proves that its directory is current, so a revoked key or a clear
 majority, which appends do not.
 
 A put-back can lose a hold from both the directory and the shard. A retention would then remove the held events within a second of the recovery, before anyone
-could place the hold again. A pause of an hour or a day would only make that less likely. So a recovery of the directory pauses expiry, with an alarm, until
+could place the hold again. A pause of an hour or a day would only make that less likely. So a restore or a recovery of the directory pauses expiry, with an alarm, until
 `retention resume`. An erasure is not paused, since somebody asks for each.
 
 ## The age of an event
@@ -82,4 +82,5 @@ A node begins at most one read of the directory in a tick, which is the likely c
 - A repeated erasure gave the token of the shard's last entry, which may be another tenant's, and a read refuses such a token. The simulator found it in its first seed.
 - A leader whose clock was 20 s ahead expired nothing on a busy shard. Each second it asked for more than the others could yet approve. It now repeats its request until that is granted.
   The first test of this passed without the fix: a clock that steps forward looks like a pause, and the leader had resigned.
+- At first a restore did not pause expiry, since `hold add` waits for the archive. A test restored from a copy of the archive that was older than the hold, and the held events expired as the nodes started.
 - A shard expired four tenants a second, since it began rounds only on its timer. It now begins the next as one commits, up to about 64 a second for a node.

@@ -348,6 +348,9 @@ final class DirectoryStateMachine {
         ruled.commit();
         leaderZones = zonesAfter;
         archive = archiveAfter;
+        if (erasAfter.term() != eras.term()) {
+            rules.pauseExpiry();
+        }
         eras = erasAfter;
         grants.add(index, command.changes());
         if (command.changes().contains(new Change.EndOrders())) {

@@ -241,6 +241,7 @@ public final class Simulation {
             Check.installAll(world);
             world.machines().forEach(Machine::start);
             new Recovery(world, operator, () -> {}).run();
+            remover.resumeAfterRestore();
             remover.requireCarriedOut();
             purger.requireGone();
         });

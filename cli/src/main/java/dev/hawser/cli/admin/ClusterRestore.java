@@ -14,6 +14,7 @@ import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.NodeSpec;
@@ -23,7 +24,6 @@ import dev.hawser.node.config.ClusterRestorer;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
-import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
@@ -167,6 +167,9 @@ public final class ClusterRestore extends HawserCommand {
                 .forEach(each -> lines.add("  " + Terminal.printable(each.line())));
         if (credentials.size() > MOST_CREDENTIALS_SHOWN) {
             lines.add("  and " + (credentials.size() - MOST_CREDENTIALS_SHOWN) + " more: `hawser credential list`");
+        }
+        if (directory.rules().isExpiryPaused()) {
+            lines.add("Also, " + RuleBook.PAUSED + ".");
         }
         lines.addAll(List.of("", "Restored " + report.summary() + " as era " + era + ", on "
                 + Names.nodes(nodes.stream().map(ClusterInitCommand.Placed::id).toList())

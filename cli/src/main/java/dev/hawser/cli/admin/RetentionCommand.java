@@ -84,7 +84,7 @@ public abstract class RetentionCommand extends RuleCommand {
     }
 
     /** {@code retention resume}. */
-    @Command(description = "Let events expire again after a recovery of the directory. First repeat any hold or change of retention that it lost.")
+    @Command(description = "Let events expire again after a restore, or a recovery of the directory. First repeat any hold or change of retention that it lost.")
     public static final class Resume extends AdminCommand {
         record Resumed(boolean paused) {}
 

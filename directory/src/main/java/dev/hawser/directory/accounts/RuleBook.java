@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public final class RuleBook {
     public static final String NEEDS_ARCHIVE = "removing events needs an archive, and a folder will do;"
             + " name one with `hawser archive set`";
-    public static final String PAUSED = "nothing expires since the directory was recovered;"
+    public static final String PAUSED = "nothing expires since the directory was recovered or restored;"
             + " repeat any hold or change of retention that was lost, then run `hawser retention resume`";
     /** Of one tenant's retentions, and of its holds. */
     static final int MOST_RULES = 1000;
@@ -53,7 +53,7 @@ public final class RuleBook {
         return rules != null && rules.isDeleted();
     }
 
-    /** A recovery may have lost a hold or a longer retention, and what expired meanwhile could not be brought back. */
+    /** A recovery or a restore may have lost a hold or a longer retention, and what expired meanwhile could not be brought back. */
     public void pauseExpiry() {
         expiryIsPaused = all().stream().anyMatch(rules -> !rules.maxAges().isEmpty());
     }

@@ -70,7 +70,7 @@ public sealed interface Change {
     /** The hold may be one that only shards have, since a recovery of the directory can lose it. */
     record ReleaseHold(String tenant, Id128 id) implements OfRules {}
 
-    /** Lets events expire again, after a recovery of the directory has paused that. */
+    /** Lets events expire again, after a restore or a recovery of the directory has paused that. */
     record ResumeExpiry() implements Change {}
 
     record IssueCredential(Credential credential) implements Change {}

@@ -80,6 +80,7 @@ final class Vocabulary {
             case Boolean set -> !set;
             case Number number -> number.doubleValue() == 0;
             case Collection<?> items -> items.isEmpty();
+            case Map<?, ?> items -> items.isEmpty();
             case byte[] bytes -> bytes.length == 0;
             case Record parts -> FIELDS.get(parts.getClass()).stream().allMatch(field -> isBlank(read(field, parts)));
             default -> false;

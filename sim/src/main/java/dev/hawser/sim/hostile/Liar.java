@@ -3,7 +3,11 @@ package dev.hawser.sim.hostile;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.api.EraseOrder;
+import dev.hawser.api.Key;
+import dev.hawser.api.Pass;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
@@ -11,6 +15,7 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -152,6 +157,7 @@ public final class Liar implements Watcher {
             if (world.history.directory().level() >= Build.FOURTH_LEVEL) {
                 claimRecovered(boot, to, batch);
                 claimLost(boot, to, batch);
+                claimOrdered(boot, to, batch);
             }
             Id128 roll = new Id128(batch.shard(), batch.first().index());
             sent(boot, to, new Message.Trial(1, new byte[]{4}));
@@ -160,6 +166,18 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.RollAnswer(roll, new byte[]{2}));
             sent(boot, to, new Message.CommitRequest(batch.first().index()));
             sent(boot, to, new Message.CommitAnswer(1, batch.first().index()));
+        }
+    }
+
+    /** Of a removal that nobody has ordered. */
+    private void claimOrdered(Boot boot, int to, SealedBatch batch) {
+        for (Tenant tenant : world.history.directory().tenants().stream().limit(1).toList()) {
+            Message.ApprovalRequest request = new Message.ApprovalRequest(batch.shard(), batch.first().term(), 1,
+                    Removal.ofPrefix(tenant.id(), tenant.name(), "", batch.end().index(), "operator"),
+                    new EraseOrder(new byte[Key.NAME_BYTES], world.trueMillis(), new byte[Pass.SIGNATURE_BYTES]));
+            sent(boot, to, request);
+            sent(boot, to, new Message.Approval(request.shard(), request.term(), request.control(), request.ruling(),
+                    liar.signer().seal(request.statement(world.cluster()))));
         }
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Change;
@@ -220,6 +221,15 @@ public final class Remover {
                         .forEach(member -> world.network.deliver(from, member, frame));
             }
         }
+    }
+
+    /** A restore may have lost a hold, so nothing may expire until the operator says so. */
+    public void resumeAfterRestore() {
+        RuleBook rules = world.history.directory().rules();
+        if (!rules.isExpiryPaused() && rules.all().stream().anyMatch(each -> !each.maxAges().isEmpty())) {
+            throw new Violation("only what is ordered is removed", "expiry goes on after a restore");
+        }
+        operator.order(new Change.ResumeExpiry());
     }
 
     /** A sound cluster must carry out all that the directory has. Every stream is then read. */
