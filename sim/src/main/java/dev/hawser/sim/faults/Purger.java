@@ -186,6 +186,9 @@ public final class Purger {
 
         private void end(@Nullable String why) {
             world.trace(() -> "purge of shard " + shard + ": " + Objects.toString(why, "done"));
+            if (why == null) {
+                world.network.running().forEach(boot -> boot.engine().histories().dropCaches());
+            }
             trouble = why;
             underWay--;
             ended.run();
