@@ -27,6 +27,24 @@ the code that fetches pages ahead needed no change. An erased stream stays in li
 Each append's lookup and each page reads the replica's `Rulings`, which is one field. An erased stream is a head, which both read anyway. A feed looks up a stream's
 head only for entries before the shard's last removal, so a reader that keeps up does not. Where a whole feed has expired, one gap passes all of it.
 
+The cost to a shard with no removal was not measured.
+
+These figures are from one run of `c60fdff1`, with three nodes, one shard and an archive in a folder. The machine's 32 cores had a load average near 90, so they
+show only the order of size. Each of four tenants had two streams of 10 events and one of 100,000, of 200 bytes each, in appends of 10. Three tenants were erased stream
+by stream, and one expired. Java's and HTTPS's reads are medians of 101, and their feeds the second of two passes. The rest are single calls.
+
+| Call | Java | HTTPS | The command, with its start |
+|---|---|---|---|
+| Erase 10 events | 39 ms | 66 ms | 2.4 s |
+| Erase 100,000 | 116 ms | 38 ms | 1.8 s |
+| Read an erased or expired stream of either size, before or after the purge | 4 to 6 ms | 3 to 6 ms | 0.8 to 1.0 s |
+| A tenant's feed past all of its erased events, before the purge | 473 ms | 376 ms | 1.3 s |
+| The same after it | 197 ms | 180 ms | 1.4 s |
+| The feed of the tenant that expired, before or after | 4 to 6 ms | 6 to 10 ms | 0.8 to 0.9 s |
+| Purge all 400,080 events | | | 12.6 s |
+
+A feed reads every erased entry to pass it, so that time grows with the stream. Erasing and reading do no work for each event.
+
 ## A wrong guess
 
 The first version took a cursor to be unaffected by removals. But a cursor inside an entry counts the entry's events that it has passed. Once an
