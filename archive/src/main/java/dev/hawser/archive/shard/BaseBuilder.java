@@ -62,7 +62,7 @@ public final class BaseBuilder {
         sweptBefore = previous == null ? 0 : previous.sweptThrough();
         pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads,
                 buffer.tables);
-        rows = new VolumeRows(objects, previous, verifies, buffer.indexRows);
+        rows = new VolumeRows(objects, previous, verifies, buffer);
         scan = volume.isByTenant()
                 ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;

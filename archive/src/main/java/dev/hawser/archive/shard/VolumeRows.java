@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.RowBuffer;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
@@ -31,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class VolumeRows {
     private final BiPredicate<Seal, Hash> verifies;
     private final RowBuffer indexRows;
-    private final List<Row> headRows = new ArrayList<>();
-    private final Map<Id128, StreamHead> heads = new HashMap<>();
+    private final RowBuffer headRows;
+    /** One for each section. The count of a table's rows decides its merges, so those of a stream are combined first. */
+    private final RowBuffer sectionHeads;
     private final WireWriter value = new WireWriter();
     LogPosition end;
     @Nullable
@@ -43,9 +45,11 @@ final class VolumeRows {
     long events;
     long timeMillis;
 
-    VolumeRows(ShardObjects objects, @Nullable Base previous, BiPredicate<Seal, Hash> verifies, RowBuffer indexRows) {
-        this.indexRows = indexRows;
-        indexRows.clear();
+    VolumeRows(ShardObjects objects, @Nullable Base previous, BiPredicate<Seal, Hash> verifies, VolumeBuffer buffer) {
+        indexRows = buffer.indexRows;
+        headRows = buffer.headRows;
+        sectionHeads = buffer.sectionHeads;
+        List.of(indexRows, headRows, sectionHeads).forEach(RowBuffer::clear);
         this.verifies = verifies;
         end = previous == null ? LogPosition.origin(objects.cluster(), objects.shard()) : previous.end();
         control = previous == null ? null : previous.control();
@@ -76,17 +80,20 @@ final class VolumeRows {
             indexRows.add(new Row(Keys.event(stream, keys.get(event)), index));
             greatestId = StreamHead.greater(greatestId, ids.get(event));
         }
-        heads.merge(stream, new StreamHead(version, place.index(), place.index(), greatestId,
-                place.page() == null ? 0 : place.index()), StreamHead::with);
+        addHead(stream, new StreamHead(version, place.index(), place.index(), greatestId,
+                place.page() == null ? 0 : place.index()));
         events += keys.size();
     }
 
     void addRuling(long index, Ruling ruling) {
         rulings = rulings.with(index, ruling);
         if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
-            heads.merge(UnsequencedAppend.streamKey(removal.tenantId(), removal.name()), StreamHead.erasedAt(index),
-                    StreamHead::with);
+            addHead(UnsequencedAppend.streamKey(removal.tenantId(), removal.name()), StreamHead.erasedAt(index));
         }
+    }
+
+    private void addHead(Id128 stream, StreamHead head) {
+        sectionHeads.add(new Row(Keys.head(stream), head.encode()));
     }
 
     void addName(Id128 tenantId, String stream) {
@@ -110,7 +117,18 @@ final class VolumeRows {
     }
 
     List<Row> heads() {
-        return Stream.concat(headRows.stream(), heads.entrySet().stream()
-                .map(head -> new Row(Keys.head(head.getKey()), head.getValue().encode()))).sorted().toList();
+        Row last = null;
+        for (Row row : sectionHeads.sorted()) {
+            boolean sameStream = last != null && last.compareTo(row) == 0;
+            if (last != null && !sameStream) {
+                headRows.add(last);
+            }
+            last = last != null && sameStream ? Keys.combine(last, row) : row;
+        }
+        if (last != null) {
+            headRows.add(last);
+        }
+        sectionHeads.clear();
+        return headRows.sorted();
     }
 }

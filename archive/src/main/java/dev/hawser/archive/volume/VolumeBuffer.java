@@ -23,6 +23,8 @@ public final class VolumeBuffer {
 
     public final Links links = new Links();
     public final RowBuffer indexRows = new RowBuffer();
+    public final RowBuffer headRows = new RowBuffer();
+    public final RowBuffer sectionHeads = new RowBuffer();
     public final ObjectBuffers tables = new ObjectBuffers();
     /** For the objects that are uploaded together. */
     final WireWriter uploads = new WireWriter();
