@@ -2,9 +2,12 @@ package dev.hawser.archive.pages;
 
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,9 +33,20 @@ public final class PurgeMarks {
         return greatest(objects, BEGUN);
     }
 
-    /** What the removals through this entry cover has left the store. */
-    public static long doneThrough(ShardObjects objects) {
-        return greatest(objects, DONE);
+    /** What the removals through this entry cover has left that very place. A copy of the archive has the marks, but perhaps the originals too. */
+    public static long goneThrough(ShardObjects objects, ArchiveLocation place, long atMost) {
+        return marks(objects, goneFrom(place)).map(PurgeMarks::through).filter(through -> through <= atMost).findFirst()
+                .orElse(0L);
+    }
+
+    /** Says so of the removals that a base has been swept for. */
+    public static void markGone(ShardObjects objects, ArchiveLocation place, Base base) {
+        put(objects, name(goneFrom(place), base), List.of());
+    }
+
+    private static String goneFrom(ArchiveLocation place) {
+        return "gone-" + HexFormat.of()
+                .toHexDigits(Sha256.of(new WireWriter().string(place.url()).string(place.endpoint())).a()) + "/";
     }
 
     /** The base that the newest purge names, which proves what it has taken. Nothing says that it is certified. */
@@ -41,14 +55,21 @@ public final class PurgeMarks {
     }
 
     private static long greatest(ShardObjects objects, String kind) {
-        return newest(objects, kind).map(name -> WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1)))
-                .orElse(0L);
+        return newest(objects, kind).map(PurgeMarks::through).orElse(0L);
+    }
+
+    private static long through(Matcher name) {
+        return WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1));
     }
 
     private static Optional<Matcher> newest(ShardObjects objects, String kind) {
+        return marks(objects, kind).findFirst();
+    }
+
+    private static Stream<Matcher> marks(ShardObjects objects, String kind) {
         return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + kind, "")
                 .map(item -> NAME.matcher(item.name()))
-                .filter(Matcher::matches).findFirst();
+                .filter(Matcher::matches);
     }
 
     /** An edition that it wrote after the later purge had been there would hold events that the other has deleted. */
@@ -94,6 +115,6 @@ public final class PurgeMarks {
     /** The newest is listed first. */
     private static String name(String kind, Base swept) {
         return ShardObjects.purgedFolder(swept.shard()) + kind
-                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - swept.end().index()) + "-" + swept.digest();
+                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - swept.sweptThrough()) + "-" + swept.digest();
     }
 }

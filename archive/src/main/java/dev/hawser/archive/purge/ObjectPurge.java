@@ -1,7 +1,6 @@
 package dev.hawser.archive.purge;
 
 import dev.hawser.archive.pages.Edition;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.Shredder;
@@ -18,7 +17,8 @@ import java.util.TreeMap;
  *
  * @param through the last entry of the base that proves the removals
  */
-record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents contents, Coverage removals, long through) {
+record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents contents, Coverage removals, long through,
+        Runnable requireNotOvertaken) {
     /** An edition's number is {@link #through}, and then so many bits that count the tries. */
     private static final int TRY_BITS = 8;
     private static final int MOST_TRIES = 3;
@@ -52,7 +52,7 @@ record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents conte
         SortedMap<Integer, byte[]> pages = new TreeMap<>();
         source.pages.forEach(page -> pages.put(page.offset(),
                 page.content().hasExcess(removals) ? page.content().stripped(removals) : page.bytes()));
-        PurgeMarks.requireNotOvertaken(objects, through);
+        requireNotOvertaken.run();
         objects.store().put(objects.name(edition), Edition.of(pages));
         if (hasExcess(read(edition)) || !objects.editions(original).contains(edition)) {
             throw StoreException.wrong(objects.name(edition), "it is not what was to be stored, or is not listed");

@@ -48,12 +48,15 @@ public final class ShardPurge {
     private final ShardObjects objects;
     private final Shredder shredder;
     private final Map<String, List<Shredder.Copy>> listed;
+    /** A purge that had begun by then has not overtaken this one. If it reaches further, it is of another history. */
+    private final long begunBefore;
 
     /** Lists the shard's objects. Nothing that a leader uploads later is deleted as abandoned. */
     public ShardPurge(ShardObjects objects, Shredder shredder) {
         this.objects = objects;
         this.shredder = shredder;
         listed = list();
+        begunBefore = PurgeMarks.begunThrough(objects);
     }
 
     private Map<String, List<Shredder.Copy>> list() {
@@ -72,7 +75,9 @@ public final class ShardPurge {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive shows no volume from after the purge began");
         }
-        PurgeMarks.requireNotOvertaken(objects, newest.sweptThrough());
+        Runnable requireNotOvertaken = () -> PurgeMarks.requireNotOvertaken(objects,
+                Math.max(begunBefore, newest.sweptThrough()));
+        requireNotOvertaken.run();
         Map<String, List<Shredder.Copy>> copies = list();
         PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
         PurgePlan plan = new PurgePlan(objects, heads, newest, unsettled(copies.keySet()));
@@ -94,7 +99,7 @@ public final class ShardPurge {
             try {
                 ObjectPurge purge = new ObjectPurge(objects, shredder,
                         new VolumeContents(objects, objects.base(target.base()), target.first(), verifies),
-                        new ArchivedRemovals(swept, heads), swept.end().index());
+                        new ArchivedRemovals(swept, heads), swept.end().index(), requireNotOvertaken);
                 for (ObjectId original : target.originals()) {
                     String name = objects.name(original);
                     if (purge.run(original, copies.getOrDefault(name, List.of()))) {
@@ -111,7 +116,7 @@ public final class ShardPurge {
         }
         Set<String> left = list().keySet();
         requireGone(Stream.concat(deleted.stream(), rewritten.stream()), left);
-        PurgeMarks.requireNotOvertaken(objects, swept.end().index());
+        requireNotOvertaken.run();
         if (!keepsStrays && damage == null) {
             PurgeMarks.finish(objects, swept, settled.stream().filter(name -> !left.contains(name)).toList());
         }

@@ -22,6 +22,7 @@ import dev.hawser.archive.volume.PurgedPage;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
@@ -69,7 +70,7 @@ class ShardPurgeTest {
             removing.assertPurged();
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, warm));
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, shard.pages(0)));
-            assertEquals(shard.base.end().index(), PurgeMarks.doneThrough(shard.objects));
+            assertTrue(PurgeMarks.finished(shard.objects).test(shard.base));
         }
         assertEquals(0, removing.purge().rewritten());
     }
@@ -222,7 +223,7 @@ class ShardPurgeTest {
             }
         };
         assertNotNull(removing.prepare(bad, shard.memory).apply(false).damage());
-        assertEquals(0, PurgeMarks.doneThrough(shard.objects));
+        assertFalse(PurgeMarks.finished(shard.objects).test(shard.base));
         removing.assertTheRestReads(shard.log());
 
         removing.purge();
@@ -353,9 +354,24 @@ class ShardPurgeTest {
         assertTrue(removing.purge().hasOtherHistory());
         assertTrue(other.layout().objects().stream()
                 .allMatch(object -> removing.stored.containsKey(shard.objects.name(object.object()))));
-        assertEquals(0, PurgeMarks.doneThrough(shard.objects));
+        assertFalse(PurgeMarks.finished(shard.objects).test(shard.base));
 
         assertFalse(removing.prepare(shard.memory, shard.memory).apply(true).hasOtherHistory());
+        removing.assertPurged();
+    }
+
+    @Test
+    void theMarksOfALongerHistoryNeitherStopItNorCallAnythingGone() {
+        RemovingShard longer = new RemovingShard();
+        longer.removeOfEachScope();
+        longer.purge();
+        ArchiveLocation place = ArchiveLocation.folder("/vault");
+        PurgeMarks.begin(shard.objects, longer.shard.base);
+        PurgeMarks.markGone(shard.objects, place, longer.shard.base);
+
+        removing.erase(0, "s3");
+        assertEquals(0, PurgeMarks.goneThrough(shard.objects, place, shard.base.end().index()));
+        removing.purge();
         removing.assertPurged();
     }
 

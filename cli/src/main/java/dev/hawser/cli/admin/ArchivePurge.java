@@ -5,6 +5,7 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.Wipes;
+import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.archive.store.ObjectStore;
@@ -169,8 +170,12 @@ public final class ArchivePurge extends AdminCommand {
             Parallel.forEach(atOnce, shards, shard -> {
                 terminal().progress("purging shard " + shard + " in the archive");
                 try {
-                    count(shard, Objects.requireNonNull(purges.remove(shard)).run(
-                            Objects.requireNonNull(newest.byShard().get(shard)), proofs::verifies, dropsLostHistory));
+                    Base base = Objects.requireNonNull(newest.byShard().get(shard));
+                    count(shard,
+                            Objects.requireNonNull(purges.remove(shard)).run(base, proofs::verifies, dropsLostHistory));
+                    if (!problems.containsKey(shard)) {
+                        PurgeMarks.markGone(new ShardObjects(store, cluster, shard), location, base);
+                    }
                 } catch (StoreException failure) {
                     problems.put(shard, String.valueOf(failure.getMessage()));
                 }

@@ -62,7 +62,7 @@ public final class ArchiveSet extends AdminCommand {
         printRow(new Result(next.toString(), moves ? String.valueOf(now) : null),
                 "The archive is " + next + ". " + (moves
                         ? "Now copy again what the old one has gained, deleting nothing. Keep it until `hawser archive verify` passes."
-                        : "Nothing in it may be deleted or changed."));
+                        : "Only a purge may delete or change anything in it."));
         stores.reminder(next).lines().forEach(this::say);
         say("`hawser archive flush` shows that the nodes can use it.");
     }

@@ -8,6 +8,7 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.archive.StoreOptions;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.log.Removal;
 import java.io.IOException;
 import java.time.Instant;
@@ -71,10 +72,11 @@ public final class ErasureList extends AdminCommand {
         Map<Integer, Long> gone = new TreeMap<>(fromNodes);
         gone.values().removeIf(through -> through == 0);
         if (!gone.isEmpty()) {
-            try (ObjectStore store = stores.open(ArchiveStatusCommand.requireLocation(admin.status()),
+            ArchiveLocation place = ArchiveStatusCommand.requireLocation(admin.status());
+            try (ObjectStore store = stores.open(place,
                     admin.cluster())) {
-                gone.replaceAll((shard, through) -> Math.min(through,
-                        PurgeMarks.doneThrough(new ShardObjects(store, admin.cluster(), shard))));
+                gone.replaceAll((shard, through) -> PurgeMarks
+                        .goneThrough(new ShardObjects(store, admin.cluster(), shard), place, through));
             }
         }
         return gone;

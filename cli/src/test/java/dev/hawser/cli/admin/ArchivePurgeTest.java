@@ -45,7 +45,9 @@ class ArchivePurgeTest {
             cluster.ok("archive set " + next);
             assertReads(cluster, "12", 1, 2, 3);
             Vaults.copy(vault, next);
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" hidden "));
             cluster.ok(PURGE);
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" gone "));
             assertEquals(List.of(), withSecret(next));
             append(cluster, '3');
             assertReads(cluster, "123", 1, 2, 3);
