@@ -36,9 +36,13 @@ record NewestBases(Directory directory, NavigableMap<Integer, Base> byShard) {
             Terminal terminal)
             throws IOException, InterruptedException {
         int era = ArchiveSummary.of(status).era();
-        if (Catalog.all(store).stream().anyMatch(each -> EraChoice.number(each.era()) > era)) {
-            throw CliException
-                    .failed("another cluster has been restored from this archive since, so only that one may purge it");
+        for (Catalog other : Catalog.all(store)) {
+            if (EraChoice.number(other.era()) > era) {
+                throw CliException.failed(
+                        "another cluster has been restored from this archive since, so only that one may purge it;"
+                                + " if you have deleted that cluster for good, move genesis/" + other.name()
+                                + "-* and eras/" + other.name() + " out of the archive");
+            }
         }
         HistoryChoice.Live live = ArchiveVerify.live(admin, status);
         HistoryChoice choice = new HistoryChoice(era, List.of(), live);

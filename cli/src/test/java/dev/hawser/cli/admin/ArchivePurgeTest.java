@@ -113,6 +113,15 @@ class ArchivePurgeTest {
             }
             Vaults.copy(copy, vault);
             cluster.refused(PURGE, "only that one may purge it");
+
+            String era = cluster.run(PURGE).err().replaceFirst("(?s).* eras/(\\w{16}) out of the archive.*", "$1");
+            for (Path file : Vaults.files(vault)) {
+                if (file.toString().matches(".*/(genesis|eras)/" + era + ".*")) {
+                    Files.delete(file);
+                }
+            }
+            cluster.ok(PURGE);
+            assertReads(cluster, "12", 1, 2, 3);
         }
     }
 
