@@ -46,13 +46,8 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return forMemory(diskBytes < SMALL_DISK_BYTES ? Math.min(memoryBytes, diskBytes / 2) : memoryBytes);
     }
 
-    /** How many words of an index file are written at a time. A lone core's appends wait for them. */
+    /** How many words of an index file are written and synced at a time. */
     public int indexStepWords() {
-        return Math.min(indexSyncWords(), 8 * KIB);
-    }
-
-    /** How many are written between syncs. */
-    public int indexSyncWords() {
         return Math.min(32 * memtableEvents, 64 * KIB);
     }
 

@@ -69,7 +69,7 @@ public final class IndexFiles {
         mergeWidth = settings.mergeWidth();
         stepWords = settings.indexStepWords();
         graceWords = WORDS_OF_GRACE * settings.memtableEvents();
-        builders = new TableBuilder.Source(disk, state, secret, settings.indexSyncWords());
+        builders = new TableBuilder.Source(disk, state, secret);
         resident = new ResidentParts(disk, index, settings.residentIndexBytes());
         purges = new Purges(settings, this::areFree);
     }

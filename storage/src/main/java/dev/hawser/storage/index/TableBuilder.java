@@ -27,10 +27,8 @@ final class TableBuilder {
         private final Disk disk;
         private final DiskState state;
         private final long secret;
-        private final int syncWords;
 
-        Source(Disk disk, DiskState state, long secret, int syncWords) {
-            this.syncWords = syncWords;
+        Source(Disk disk, DiskState state, long secret) {
             this.disk = disk;
             this.state = state;
             this.secret = secret;
@@ -44,14 +42,13 @@ final class TableBuilder {
             if (!state.hasRoomFor(layout.fileBytes())) {
                 throw new Disk.FullException("no room for " + layout.name());
             }
-            return new TableBuilder(this, layout, source);
+            return new TableBuilder(disk, layout, secret, source);
         }
     }
 
     final TableLayout layout;
     private final Disk disk;
     private final long secret;
-    private final int syncWords;
     private final Function<Section, Rows> source;
     private final Disk.Output output;
     private final Parity.Writer parity;
@@ -59,13 +56,12 @@ final class TableBuilder {
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
     private long steps;
-    private int unsyncedWords;
 
-    private TableBuilder(Source folder, TableLayout layout, Function<Section, Rows> source) throws IOException {
-        disk = folder.disk;
-        secret = folder.secret;
-        syncWords = folder.syncWords;
+    private TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source)
+            throws IOException {
+        this.disk = disk;
         this.layout = layout;
+        this.secret = secret;
         this.source = source;
         sections = layout.sections().iterator();
         output = disk.open(layout.name(), Disk.Access.CACHED);
@@ -106,11 +102,7 @@ final class TableBuilder {
             }
         }
         // A large burst of dirty pages would delay the log's own syncs.
-        unsyncedWords += words;
-        if (unsyncedWords >= syncWords) {
-            unsyncedWords = 0;
-            output.sync();
-        }
+        output.sync();
         return false;
     }
 
