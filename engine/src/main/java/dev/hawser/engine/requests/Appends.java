@@ -304,15 +304,20 @@ public final class Appends implements HostedShard.Listener {
         }
         boolean repeats = lookup(append).repeats();
         if (repeats && !waitsForAudit(append)) {
-            Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
-            long term = shard.row.term();
-            long deadline = loop.now() + loop.timeouts.archiveRead();
-            loop.platform.offload(false, () -> {
-                unfinished.resume(term, append, overlap);
-                compare(append, overlap, term, deadline);
-            });
+            beginComparing(append);
         }
         return repeats;
+    }
+
+    /** Apart, since its first run discards the compiled code around it, which would be that of every append. */
+    private void beginComparing(PendingAppend append) {
+        Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
+        long term = shard.row.term();
+        long deadline = loop.now() + loop.timeouts.archiveRead();
+        loop.platform.offload(false, () -> {
+            unfinished.resume(term, append, overlap);
+            compare(append, overlap, term, deadline);
+        });
     }
 
     /**
