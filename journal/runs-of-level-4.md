@@ -19,8 +19,7 @@ The p99 in ms, flat / skewed. "Refused" means that some appends were.
 **Wrong guess: that a third less CPU in a profile would show as capacity.** Profiles on a shared machine had shown that gain. In turn, on a quiet one, it is about a tenth in two runs and nothing in the first.
 The target of twice the capacity is missed.
 
-**The new build has stalls that the old one lacks,** with 716 to 991 hand-overs each. They are not traced. One later run with `-Xlog:deoptimization` gives a lead. At one moment, three nodes discarded the compiled code of
-`History.isStoredAfter`, `AppendLookup.ahead` and `Appends.isRepeat`, on branches that had not yet run. Appends then took 610 ms, and an election followed. That machine was busy, so this proves little.
+**The new build has stalls that the old one lacks,** with 716 to 991 hand-overs each. [They were traced later](one-core-capacity.md#the-stall), to the survey of positions.
 
 ## Five nodes on 32 cores
 
