@@ -4,6 +4,7 @@ import dev.hawser.archive.store.StoreException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -16,11 +17,14 @@ public final class PageCache {
     private static final long TURN_MILLIS = 1000;
 
     private static final int OFFERS_A_PLACE = 32;
+    private static final int PASSING_PAGES = 64;
 
     private record Held(Object value, int bytes) {}
 
     private final long capacity;
     private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
+    /** The last few that found no place, since an append asks for its pages more than once. They still die young. */
+    private final SequencedMap<Object, Object> passing = new LinkedHashMap<>();
     private final Map<Object, Lock> turns = new ConcurrentHashMap<>();
     private long bytes;
     private int offers;
@@ -35,7 +39,7 @@ public final class PageCache {
 
     public synchronized @Nullable Object get(Object key) {
         Held found = held.get(key);
-        return found == null ? null : found.value;
+        return found == null ? passing.get(key) : found.value;
     }
 
     public synchronized void put(Object key, Object value, int weight) {
@@ -52,6 +56,8 @@ public final class PageCache {
     synchronized void offer(Object key, Object value, int weight) {
         if (bytes + weight <= capacity || ++offers % OFFERS_A_PLACE == 0) {
             put(key, value, weight);
+        } else if (passing.put(key, value) == null && passing.size() > PASSING_PAGES) {
+            passing.pollFirstEntry();
         }
     }
 
@@ -78,10 +84,12 @@ public final class PageCache {
 
     public synchronized void clear() {
         held.clear();
+        passing.clear();
         bytes = 0;
     }
 
     synchronized void remove(Object key) {
+        passing.remove(key);
         Held gone = held.remove(key);
         bytes -= gone == null ? 0 : gone.bytes;
     }

@@ -149,8 +149,7 @@ public final class Tables {
 
         boolean endsWithoutTheStore(PageReader pages) {
             while (height >= 0) {
-                TablePage page = pages.atHand(at, TablePage.KIND,
-                        height == 1 && above != null && table.kept().isEmpty());
+                TablePage page = pages.atHand(at, TablePage.KIND, height <= 1 && above != null);
                 if (page == null) {
                     return false;
                 }
