@@ -40,7 +40,7 @@ In run 1 that node then made a full collection every second.
 Only when we compared the group's cursor with each shard's end did we see that 59 shards were current and five were minutes behind: a shard got about 250 events a round, whatever its rate.
 Look at the lag by shard first.
 
-## What is still missed
+## What those runs missed
 
 - **Trimmed log is freed more slowly than it comes.** In run 5 the node that served the group gained about 0.8 GB a minute, which is nearly all that it took, and the others held 3.1 to 4.4 GB. `local-retention` was 2 GiB.
   With no cap the folders settled at 2.5 to 3.5 GB, and then grew without a pause from the rotation on, through an emptied node and a kill.
@@ -51,3 +51,14 @@ Look at the lag by shard first.
 - **Each node stops for 145 to 225 ms about once a minute,** for a full collection. On one core, arrays of 256 KiB or more go straight to the old generation, and the archive's buffers probably fill it.
 
 A last run of 8 minutes, without the cap and with C and D but not A, left the group 261 s behind. No call failed, the archive verified, and the longest stall was 1,040 ms.
+
+## What is still missed
+
+[Freeing and the full collections](freeing-keeps-pace.md) were then traced, and the group stayed within 0.6 s in two short runs. Run 7 had all of that but the purges' deadline, the heads in arrays and the cache's rule.
+The project's whole CI ran beside most of it, with a load average of up to 100, and we stopped it after 36 minutes. The largest folder was 2.2 to 5.4 GB in the minutes that we read, and fell again after each peak.
+
+- **Appends failed in minute 27,** 5,649 in the worst second, while the emptied node was copying. It was ready after 262 s. We did not separate this from CI's load.
+- **The cost grows with age.** The nodes were 46% busy at first, and 83% at the end. Finding archived heads and ids had grown from 9% of a node's CPU to 18%, and collections from 3.5% to 6.5%.
+- **The p99 is over 25 ms.** One core's stolen time reads 0 to 12% from one moment to the next, so `Linger` takes this host for one that throttles. With that averaged over 10 s,
+  one run's median was 11 to 14 ms, and its p99 still 39 to 52, beside tests on the load's cores. That change was not kept.
+- **Archiving takes 22% of a node's CPU, against 15,** with a folder as its store. Trimming and freeing add about 4%. No one part is large: hashing is 6 of the 22, tables 3, rows 2.5, and reading the log 2.
