@@ -26,6 +26,11 @@ make a replica give up its copy, as they could by deleting just after a reading.
 A tester then put every data folder back to before a purge. The shard could never archive again, since the purge had deleted its base's heads, and an untrimmed log served the purged stream.
 A recovery now refuses a copy from before the shard's last purge. The archive always has more than such a copy, so the remedy is a restore.
 
+## Under load
+
+In one run at about `41a3b439`, three nodes with 8 shards took 1,500 appends of 2 KB a second, on ten cores that other work kept full. With 313 MiB in a data folder, a purge of one stream took 78 s, from the command's start to its end.
+None of the 194,279 appends failed, and the slowest took 317 ms. No large log has been wiped.
+
 ## Limits
 
 - `--without-archive` cannot see a purge, and so skips that refusal. Folders that are all put back may also serve before the command is run.

@@ -164,6 +164,26 @@ class GoneTest {
         }
     }
 
+    @Test
+    void fromTheVolumesThatAFeedHasFetched() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+                for (int i = 0; i < 60; i++) {
+                    client.append("acme", "user", Stream.generate(() -> event(REMOVED)).limit(50).toList());
+                }
+            }
+            // This trims the shard.
+            cluster.ok("stream erase acme other --yes");
+            cluster.ok("archive purge");
+            cluster.ok("read acme --limit 300");
+            assertTrue(Markers.find(cluster.dir, REMOVED).toString().contains("spool-"));
+            cluster.ok("stream erase acme user --yes");
+            cluster.ok("archive purge");
+            assertEquals(List.of(), Markers.find(dir, REMOVED));
+        }
+    }
+
     private void copyFolders(OperatedCluster cluster, String name) throws Exception {
         cluster.stop(1, 2, 3);
         for (int node = 1; node <= 3; node++) {

@@ -117,14 +117,14 @@ class WipesTest {
         playKeeping((s, archivist) -> {
             markAndArchive(s, archivist);
             s.c.kill();
-            eraseAndPurge(s);
+            long through = eraseAndPurge(s);
             Archiving.members(s).forEach(member -> {
                 member.kill();
                 member.start();
             });
             s.c.start();
             s.recover();
-            assertGoesUnasked(s);
+            assertGoesUnasked(s, through);
         });
     }
 
@@ -135,11 +135,11 @@ class WipesTest {
             ask(s.c, lastEvent(s));
             s.until("it has heads with the id", () -> isGone(s.c, lastEvent(s)) && hasMarker(s.c));
             SimulatedDisk backup = s.c.disk.copy();
-            eraseAndPurge(s);
+            long through = eraseAndPurge(s);
             s.c.restore(backup);
             s.c.start();
             s.recover();
-            assertGoesUnasked(s);
+            assertGoesUnasked(s, through);
         });
     }
 
@@ -157,7 +157,7 @@ class WipesTest {
             s.world.archive.heal();
             s.recover();
             wipe(s, through, s.nodes);
-            assertGoesUnasked(s);
+            assertGoesUnasked(s, through);
         });
     }
 
@@ -205,11 +205,10 @@ class WipesTest {
                 .toList();
     }
 
-    private static void assertGoesUnasked(Stage s) {
-        for (int second = 0; s.nodes.stream().anyMatch(WipesTest::hasMarker); second++) {
-            assertTrue(second < 60, "a disk still has it");
-            s.run(SECOND);
-        }
+    private static void assertGoesUnasked(Stage s, long through) {
+        s.within(60 * SECOND, "every node says that it is gone",
+                () -> s.nodes.stream().allMatch(node -> isGone(node, through)));
+        assertEquals(List.of(), s.nodes.stream().filter(WipesTest::hasMarker).toList());
         s.run(15 * SECOND);
         assertEquals(List.of(), markedObjects(s));
         members(s).forEach(member -> Stage.assertRefused(s.ask(member, s.newRead(null)), ErrorCode.ERASED));
