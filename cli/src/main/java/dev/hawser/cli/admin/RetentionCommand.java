@@ -35,7 +35,7 @@ public abstract class RetentionCommand extends RuleCommand {
         @Option(names = "--prefix", paramLabel = "TEXT", required = true, description = "The streams whose names begin with this; '' for all.")
         private String prefix = "";
 
-        @Option(names = "--max-age", paramLabel = "TIME", required = true, description = "How long after its append an event is kept, such as 12h or 90d.")
+        @Option(names = "--max-age", paramLabel = "TIME", required = true, description = "How long after its append an event is kept, such as 12h or 90d. The unit m is minutes, not months.")
         private String maxAge = "";
 
         private long seconds() {
