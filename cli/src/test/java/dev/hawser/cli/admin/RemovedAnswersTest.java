@@ -221,6 +221,7 @@ class RemovedAnswersTest {
                 || (events.isEmpty() && batch.isEmpty() && batch.more());) {
             batch = next.apply(batch);
             batch.events().forEach(event -> gotEvents.add(event.stream() + " " + event.version()));
+            assertEquals(events.stream().limit(gotEvents.size()).toList(), gotEvents);
             batch.gaps().forEach(gap -> gotGaps.add(gap.tenant() + " " + gap.stream() + " " + gap.reason().code()));
         }
         assertEquals(events, gotEvents);
