@@ -71,6 +71,9 @@ public final class PositionLags {
     public List<Behind> survey(BooleanSupplier goesOn) {
         Map<Save, Search> found = new HashMap<>();
         for (Tenant tenant : loop.directory.tenants()) {
+            if (loop.directory.rules().isDeleted(tenant.name())) {
+                continue;
+            }
             for (int id : tenant.shards().shards()) {
                 HostedShard shard = shards.get(id);
                 // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
