@@ -3,8 +3,11 @@ package dev.hawser.client.feed;
 import dev.hawser.api.Cursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,11 @@ final class Stock {
     private final ArrayDeque<Slice> slices = new ArrayDeque<>();
     /** Where the slices begin. */
     private @Nullable Cursor from;
+    /** The slots that have had events of this page handed out. */
+    private final BitSet served = new BitSet();
+    /** Whose turn it is after the whole page, and for how many pages it has been. */
+    private int turn;
+    private int pagesInTurn;
     private boolean more;
     private long fetchedAt;
     private int lastPageEvents;
@@ -36,6 +44,9 @@ final class Stock {
     /** Returns the page's first batch, and keeps the rest. */
     FeedBatch fill(FeedBatch page, int limit, long now) {
         slices.addAll(page.slices());
+        served.clear();
+        turn = page.start().turn();
+        pagesInTurn = page.start().pagesInTurn();
         more = page.more();
         fetchedAt = now;
         lastPageEvents = page.events().size();
@@ -73,10 +84,18 @@ final class Stock {
             taken.add(first);
             room -= first.events().size();
         }
+        slotsOf(taken).forEach(served::set);
+        // The rest may be dropped, so a shard keeps its turn until it has had some of it.
+        slotsOf(slices).filter(slot -> !served.get(slot)).findFirst().ifPresentOrElse(slot -> start.turnTo(slot, 0),
+                () -> start.turnTo(turn, pagesInTurn));
         FeedBatch batch = new FeedBatch(start, taken, more || !slices.isEmpty());
         from = batch.end();
         // Later batches say nothing of what has been committed meanwhile.
         more = true;
         return batch;
+    }
+
+    private static IntStream slotsOf(Collection<Slice> some) {
+        return some.stream().filter(slice -> !slice.events().isEmpty()).mapToInt(slice -> slice.end().slot());
     }
 }

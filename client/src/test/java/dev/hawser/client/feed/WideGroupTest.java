@@ -14,6 +14,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,6 +113,21 @@ class WideGroupTest extends GroupFixture {
         run(30, List.of(first, second));
         assertEquals(appended.size(), handled.size());
         assertEquals(appended, Set.copyOf(handled));
+    }
+
+    @Test
+    void aHandlerThatIsTooSlowForAWholePageStarvesNoShard() {
+        Worker worker = feeds.worker(PAID, () -> now).start();
+        shards.range.shards().subList(0, 32).forEach(shard -> IntStream.range(0, 100)
+                .forEach(entry -> shards.append("acme", shards.streamOn(shard), 100, "Paid")));
+        Set<String> served = new HashSet<>();
+        for (int events = 0; events < 70_000;) {
+            List<StoredEvent> batch = worker.next(Duration.ZERO).events();
+            batch.forEach(event -> served.add(event.stream()));
+            events += batch.size();
+            now += 2L * batch.size();
+        }
+        assertEquals(32, served.size());
     }
 
     private void fallBehind(Worker worker) {
