@@ -83,3 +83,9 @@ In one run each on 60 boxes, the 4 s after the heal went from two failed hand-ov
 
 **The partition's start still stalled a shard for 1.3 s.** Hosts are cut off over about a second, and a leader is replaced only once a majority has lost it, after up to 600 ms more.
 Its callers' [way round](way-round.md) needs 350 ms of silence and two handshakes. We changed neither.
+
+## A pre-vote from a disk that has stopped
+
+A pre-vote needs no disk, and a vote does. A member that returned with a given-up log needed all five votes, and one member's disk had stopped. So it won each round of pre-votes, began a term,
+and never won it. Each new term also reset the timers of the three who could have elected one of their own. The script for this case had passed by luck, and failed when an unrelated change moved its random numbers.
+A replica now gives no pre-vote while its last vote waits for the disk. The script then passed on 30 seeds.

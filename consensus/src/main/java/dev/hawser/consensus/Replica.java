@@ -40,6 +40,8 @@ public final class Replica {
     final Row row;
     final RaftLog log;
     final LostMembers lostMembers;
+    /** While a vote waits for the disk it gives no pre-vote, or a candidate that needs it would begin term after term in vain. */
+    int unsyncedVotes;
 
     private final IncarnationState incarnationState;
     private HardState hardState;

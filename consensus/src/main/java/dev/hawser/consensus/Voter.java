@@ -55,7 +55,11 @@ final class Voter {
             if (replica.hardState().votedFor() == 0 && replica.leader() == 0 && isUpToDate(voteRequest, replica.log)) {
                 replica.save(
                         replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
-                host.afterSync(() -> sign(replica, ballot, incarnation, grant));
+                replica.unsyncedVotes++;
+                host.afterSync(() -> {
+                    replica.unsyncedVotes--;
+                    sign(replica, ballot, incarnation, grant);
+                });
             } else if (replica.leader() == 0 && replica.hardState().votedFor() != ballot.candidate()) {
                 host.send(ballot.candidate(),
                         new Message.VoteRefusal(replica.shard, ballot.term(), replica.hardState().votedFor()));
@@ -64,7 +68,8 @@ final class Voter {
             if (!Eligibility.witnessObjects(replica, ballot)) {
                 sign(replica, ballot, incarnation, grant);
             }
-        } else if (follower.electionTimer.standsByLeader() || Eligibility.withholdsVote(replica)) {
+        } else if (follower.electionTimer.standsByLeader() || Eligibility.withholdsVote(replica)
+                || replica.unsyncedVotes > 0) {
             follower.electionTimer.defer(voteRequest);
         } else if (isUpToDate(voteRequest, replica.log) && follower.electionTimer.directoryBar().isMetBy(voteRequest)) {
             follower.electionTimer.backed(ballot);
