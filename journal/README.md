@@ -118,6 +118,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What limits the flat path on separate machines](flat-path-on-separate-machines.md)
 - [A feed pays for what it asks for](narrow-feeds.md), [readers of thousands of shards](wide-feeds.md), and [their lag](position-lag.md)
 - [One index past which nobody trims](read-back-index.md), and [volumes by tenant and stream](volumes-by-tenant.md)
+- [Freeing must keep pace with appends](freeing-keeps-pace.md), and [what ends one core's capacity](one-core-capacity.md)
 - Erasure: [who may order it](removals.md), [what calls then answer](answers-after-removal.md), and how bytes leave [the nodes](wipes.md) and [the archive](purge.md)
 - [Consumers' keys, and keys that expire](keys-that-expire.md)
 - [The Java client as one jar](client-jar.md), [a TypeScript client](typescript-client.md), and [connectors for Kafka Connect](kafka.md)
