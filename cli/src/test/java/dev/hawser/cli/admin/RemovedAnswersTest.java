@@ -24,6 +24,8 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.client.feed.Worker;
+import dev.hawser.engine.requests.PositionLags;
+import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -92,6 +94,36 @@ class RemovedAnswersTest {
         }
     }
 
+    @Test
+    void anErasedStreamThatHadNoEventsIsListed() throws Exception {
+        try (var started = new OperatedCluster(dir.resolve("cluster"), 1, 1, Map.of())) {
+            cluster = started;
+            createTenant();
+            cluster.ok("stream erase acme empty --yes");
+            cluster.refused("read acme empty", "erased");
+            List<String> listed = erasures("acme");
+            KnownBug.shows("but was: <[]>", () -> assertEquals(List.of("stream empty hidden"), listed));
+        }
+    }
+
+    @Test
+    void aDeletedTenantsPositionHasNoLag() throws Exception {
+        try (var started = new OperatedCluster(dir.resolve("cluster"), 1, 1, Map.of());
+                var connected = HawserClient.connect(Profile.load(started.profile))) {
+            cluster = started;
+            createTenant();
+            client = connected.withTimeout(Duration.ofSeconds(60));
+            Feeds feeds = Feeds.of(client);
+            feeds.positions("acme").save("stopped", feeds.end(FeedScope.ofTenant("acme")));
+            client.append("acme", "user", List.of(gone("u1")));
+            PositionLags lags = cluster.running(1).engine().positionLags();
+            assertEquals(1, lags.survey(() -> true).size());
+
+            cluster.ok("tenant delete acme --yes");
+            assertEquals(List.of(), lags.survey(() -> true));
+        }
+    }
+
     private static Event gone(String id) {
         return Event.json(id, "T", "\"" + GONE + "\"");
     }
@@ -104,9 +136,13 @@ class RemovedAnswersTest {
         return new StreamAppend(stream, Request.Append.ANY_VERSION, List.of(event));
     }
 
-    private void appendAndRemove() throws Exception {
+    private void createTenant() {
         cluster.ok("archive set " + dir.resolve("archive"));
         cluster.ok("tenant create acme");
+    }
+
+    private void appendAndRemove() throws Exception {
+        createTenant();
         cluster.ok("tenant create globex");
         eraser = cluster.ok("credential create acme --erase --json").json().get("key").asText();
         client.append("acme", "log-a", List.of(gone("a1"), gone("a2")));
