@@ -11,13 +11,14 @@ final class NodeIds {
     private NodeIds() {}
 
     /**
-     * After a put-back the directory may have forgotten a node whose keys the bundles have retired. Ids have no gaps, so that one
-     * is first put on record as removed.
+     * After a put-back the directory may have forgotten a node whose keys the bundles or the profile know as retired. Ids have no
+     * gaps, so that one is first put on record as removed.
      */
     static int next(Admin admin) throws InterruptedException {
+        int lastInProfile = admin.profile().retirements().keyFloors().keySet().stream().reduce(0, Math::max);
         for (int id = admin.directory().topology().nodes().size() + 1;; id++) {
             DirectoryQuorum quorum = admin.calls().quorum();
-            if (!quorum.isAmong(knowRetired(admin, quorum.members(), id))) {
+            if (id > lastInProfile && !quorum.isAmong(knowRetired(admin, quorum.members(), id))) {
                 return id;
             }
             admin.order(List.of(new Change.AddNode(Ports.node(id, "forgotten", "forgotten.invalid", Ports.USUAL_BASE)),

@@ -99,6 +99,8 @@ public final class NodeVouch extends AdminCommand {
             if (oldKeys && !dryRun) {
                 try (Admin recovered = admin.reconnect()) {
                     repeatRotations(recovered);
+                    // Only the profile knows of forgotten nodes' retired keys, and only until its next refresh.
+                    var _ = NodeIds.next(recovered);
                 }
             }
         } else {
@@ -123,7 +125,7 @@ public final class NodeVouch extends AdminCommand {
             if (due.isEmpty()) {
                 return;
             }
-            Rotation rotation = new Rotation(admin, admin.authority());
+            Rotation rotation = new Rotation(admin, admin.authority(), Set.copyOf(gone));
             rotation.start(status, due);
             if (!rotation.await(deadline, terminal()).none()) {
                 throw CliException

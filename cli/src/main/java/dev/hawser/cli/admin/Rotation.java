@@ -54,6 +54,7 @@ final class Rotation {
 
     private final Admin admin;
     private final Authority authority;
+    private final Set<Integer> gone;
     /** The rank that each node's floor must reach. */
     private final Map<Integer, Long> goals = new TreeMap<>();
     private final Set<Integer> unissued = new TreeSet<>();
@@ -62,8 +63,14 @@ final class Rotation {
     private @Nullable Retirement retirement;
 
     Rotation(Admin admin, Authority authority) {
+        this(admin, authority, Set.of());
+    }
+
+    /** @param gone the nodes that by the operator's word will never run again, and so need not hear of it */
+    Rotation(Admin admin, Authority authority, Set<Integer> gone) {
         this.admin = admin;
         this.authority = authority;
+        this.gone = gone;
     }
 
     /**
@@ -196,7 +203,7 @@ final class Rotation {
         if (retirement == null) {
             // A view's topology can be a moment newer than its version.
             long index = Math.max(status.directory().version(), admin.directory().version());
-            retirement = new Retirement(admin, status.topology(), index, Set.copyOf(goals.keySet()), Set.of());
+            retirement = new Retirement(admin, status.topology(), index, Set.copyOf(goals.keySet()), gone);
         }
         retirement.confirm();
         return retirement;
