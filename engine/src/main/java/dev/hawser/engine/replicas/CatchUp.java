@@ -118,15 +118,20 @@ public final class CatchUp {
 
     void add(Backlog backlog) {
         pace.begin(backlog);
-        enqueue(backlog, 0, backlog.last());
+        enqueue(backlog, 0, backlog.last(), isCrowded(backlog));
     }
 
     /** Moves a waiting backlog to the lane that it now belongs in. */
     void reconsider(Backlog backlog) {
         Waiting was = waiting.get(backlog);
-        if (was != null && was.lane.urgency != urgency(backlog, isCrowded(backlog))) {
-            enqueue(take(was).backlog, was.after, was.since);
+        if (was != null && was.lane.urgency != urgency(backlog, staysCrowded(was))) {
+            requeue(take(was));
         }
+    }
+
+    /** Until it has had a slice. Otherwise the last {@link #CROWD} shards of every crowd would be copied for free. */
+    private boolean staysCrowded(Waiting was) {
+        return was.crowded ? was.backlog.isStraggler() : isCrowded(was.backlog);
     }
 
     private boolean isCrowded(Backlog backlog) {
@@ -143,8 +148,11 @@ public final class CatchUp {
         return crowded ? Urgency.REDUNDANCY : backlog.urgency();
     }
 
-    private void enqueue(Backlog backlog, long after, long since) {
-        boolean crowded = isCrowded(backlog);
+    private void requeue(Waiting was) {
+        enqueue(was.backlog, was.after, was.since, staysCrowded(was));
+    }
+
+    private void enqueue(Backlog backlog, long after, long since, boolean crowded) {
         Lane lane = lanes.computeIfAbsent(new Route(urgency(backlog, crowded), backlog.node()),
                 route -> new Lane(route, loop.platform.random().nextLong()));
         if (lane.inFlight() == 0 && loop.now() - lane.activeAt > loop.timeouts.request()) {
@@ -260,8 +268,7 @@ public final class CatchUp {
         lane.reading++;
         return loop.startSlice(lane.urgency, () -> read(reads, bytes), (slices, nanos) -> {
             lane.reading--;
-            reads.subList(slices.size(), reads.size())
-                    .forEach(unread -> enqueue(unread.waiting.backlog, unread.waiting.after, unread.waiting.since));
+            reads.subList(slices.size(), reads.size()).forEach(unread -> requeue(unread.waiting));
             int gain = gainPercent(reads, slices);
             long sent = slices.stream().mapToLong(Slice::bytes).sum();
             long cost = nanos + Credits.unseenNanos(sent);
@@ -323,7 +330,7 @@ public final class CatchUp {
                     reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane), read.shared));
         } else {
             enqueue(backlog, slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis(),
-                    read.sinceAfter(slice.entries()));
+                    read.sinceAfter(slice.entries()), isCrowded(backlog));
         }
     }
 
