@@ -89,3 +89,6 @@ Its callers' [way round](way-round.md) needs 350 ms of silence and two handshake
 A pre-vote needs no disk, and a vote does. A member that returned with a given-up log needed all five votes, and one member's disk had stopped. So it won each round of pre-votes, began a term,
 and never won it. Each new term also reset the timers of the three who could have elected one of their own. The script for this case had passed by luck, and failed when an unrelated change moved its random numbers.
 A replica now gives no pre-vote while its last vote waits for the disk. The script then passed on 30 seeds.
+
+That was half of the rule. A restarted member, whose vote waited half a second behind its copies, stood itself meanwhile. It ended the term that had just been won, and its own waited for that disk.
+Such a replica no longer stands.

@@ -242,7 +242,7 @@ final class ElectionTimer {
     }
 
     private void stand() {
-        if (!Eligibility.mayStand(replica)) {
+        if (!Eligibility.mayStand(replica) || replica.unsyncedVotes > 0) {
             return;
         }
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);

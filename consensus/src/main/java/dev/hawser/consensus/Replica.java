@@ -40,7 +40,7 @@ public final class Replica {
     final Row row;
     final RaftLog log;
     final LostMembers lostMembers;
-    /** While a vote waits for the disk it gives no pre-vote, or a candidate that needs it would begin term after term in vain. */
+    /** While a vote waits for the disk it gives no pre-vote and does not stand, since a term that needs its next vote would wait too. */
     int unsyncedVotes;
 
     private final IncarnationState incarnationState;
