@@ -62,3 +62,7 @@ The project's whole CI ran beside most of it, with a load average of up to 100, 
 - **The p99 is over 25 ms.** One core's stolen time reads 0 to 12% from one moment to the next, so `Linger` takes this host for one that throttles. With that averaged over 10 s,
   one run's median was 11 to 14 ms, and its p99 still 39 to 52, beside tests on the load's cores. That change was not kept.
 - **Archiving takes 22% of a node's CPU, against 15,** with a folder as its store. Trimming and freeing add about 4%. No one part is large: hashing is 6 of the 22, tables 3, rows 2.5, and reading the log 2.
+
+Run 8, at `98085181`, had all those changes. Tests filled the machine's other cores and at times shared its own, and we stopped it after 31 minutes. Its progress lines showed no failed append; the archive was not verified.
+The p99 was 27 to 198 ms by minute, and nodes went from 58% to 83% busy. A node made 6 to 11 full collections.
+**The largest folder stayed under 3.5 GB for 15 minutes, and then grew to 8.6.** The archive's backlog also grew, from 0.9 to 2.4 GB. So a node with little idle time still falls behind, and we have not traced that.
