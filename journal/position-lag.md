@@ -20,6 +20,6 @@ of one stream whose shard shares no node with the position's.
 The gauge has no labels, since `/metrics` names no tenant and there can be 400,000. `status` gives admins the five tenants that are furthest behind. It never gives a position's name,
 because a roll call's answers pass through other nodes. Lag is a note there and not a warning: scripts wait for a healthy cluster before they restart a node, and one tenant's forgotten position must not stop them.
 
-A survey rests a hundred times as long as it took, for up to five minutes. We thought that this made it harmless, and did not measure it. But with 40,000 tenants one took 0.3 to 0.7 s of CPU
+A survey rests a hundred times as long as it worked, for up to five minutes. We thought that this made it harmless, and did not measure it. But with 40,000 tenants one took 0.3 to 0.7 s of CPU
 in a single burst, which stalled a busy one-core node and cost it its shards. We had blamed the JIT, whose work only followed the burst; a profile by thread and time showed the order.
 It now runs in slices under [the budget](budget.md), as all other background work does.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the last survey of the positions on this node's replicas, and begins the next when it is due. */
 public final class LagWatch implements AutoCloseable {
     public static final int TICK_SECONDS = 5;
-    /** A survey is followed by a rest this many times as long, so that many tenants make it rarer and not dearer. */
+    /** A survey is followed by a rest this many times as long as it worked, so that many tenants make it rarer and not dearer. */
     private static final int REST = 100;
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -45,8 +45,9 @@ public final class LagWatch implements AutoCloseable {
         try (Slices slices = new Slices(engine, Urgency.UPKEEP, () -> !closed)) {
             worst = PositionLag.worst(positions.survey(slices::mayGoOn).stream()
                     .map(behind -> new PositionLag(behind.tenant(), (now - behind.unreadMillis()) / 1000)));
+            long worked = System.nanoTime() - began - slices.waitedNanos();
+            dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * worked);
         }
-        dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * (System.nanoTime() - began));
     }
 
     /** A survey that is under way ends at its next tenant. It is not interrupted, since that would close the store's files. */

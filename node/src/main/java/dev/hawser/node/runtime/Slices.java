@@ -20,6 +20,7 @@ final class Slices implements AutoCloseable {
     private final BooleanSupplier wanted;
     private final Semaphore turn = new Semaphore(0);
     private long paidThrough;
+    private long waitedNanos;
 
     /** On the job's thread. */
     Slices(Engine engine, Urgency urgency, BooleanSupplier wanted) {
@@ -33,9 +34,17 @@ final class Slices implements AutoCloseable {
     boolean mayGoOn() {
         if (THREADS.getCurrentThreadCpuTime() - paidThrough >= Budget.SLICE_NANOS) {
             pay();
-            return awaitTurn();
+            long began = System.nanoTime();
+            boolean hasTurn = awaitTurn();
+            waitedNanos += System.nanoTime() - began;
+            return hasTurn;
         }
         return wanted.getAsBoolean();
+    }
+
+    /** For all its turns so far. */
+    long waitedNanos() {
+        return waitedNanos;
     }
 
     private boolean awaitTurn() {
