@@ -26,8 +26,10 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
             + " release dd38d47e with `hawser cluster upgrade`, or else stop every node and start them all on this release";
     /** What came after level 3's release. */
     public static final int FOURTH_LEVEL = 4;
+    /** What came after format 4's release. */
+    public static final int FIFTH_LEVEL = 5;
     public static final Build CURRENT = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), FOURTH_LEVEL,
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), FIFTH_LEVEL,
             Map.ofEntries(
                     Map.entry(DirectoryRecord.NamedOrder.class, SECOND_LEVEL),
                     Map.entry(Change.SetFrozen.class, SECOND_LEVEL),
