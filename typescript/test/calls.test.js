@@ -391,7 +391,7 @@ test('removed events are never skipped in silence', async (t) => {
   await tenant.work('group', () => stop.abort(), { signal: stop.signal, onGaps: (some) => heard.push(...some) });
   assert.deepEqual(heard, gaps);
 
-  await cluster.hawser('retention', 'set', 'private', '--prefix', 'log', '--max-age', '1s');
+  await cluster.hawser('retention', 'set', 'private', '--prefix', 'log', '--max-age', '1s', '--yes');
   await until(async () => (await tenant.read('log')).firstKept === 2);
   await cluster.hawser('retention', 'clear', 'private', '--prefix', 'log');
   await tenant.append('log', event('new'));

@@ -228,8 +228,17 @@ public final class AdminClient {
 
     /** A member's position at an index of the directory's log. Empty from one that is below the second level. */
     public CompletableFuture<Optional<LogPosition>> position(int node, long index) {
-        return client.withTimeout(PATIENCE).callAsync(node, POSITION, new WireWriter().number(index).toBytes())
-                .thenApply(bytes -> Optional.of(WireReader.leading(bytes, LogPosition::read)))
+        return callIfKnown(node, POSITION, new WireWriter().number(index).toBytes())
+                .thenApply(answer -> answer.map(bytes -> WireReader.leading(bytes, LogPosition::read)));
+    }
+
+    /** Empty from a release that knows no fifth level. */
+    CompletableFuture<Optional<byte[]>> present(int node) {
+        return callIfKnown(node, Present.CALL, new byte[0]);
+    }
+
+    private CompletableFuture<Optional<byte[]>> callIfKnown(int node, String operation, byte[] body) {
+        return client.withTimeout(PATIENCE).callAsync(node, operation, body).thenApply(Optional::of)
                 .exceptionallyCompose(failure -> code(failure) == ErrorCode.BAD_REQUEST
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

@@ -39,7 +39,7 @@ public record Clocks(Map<Integer, Long> aheadMillis) {
                 Duration.ZERO).thenApply(answers -> new Clocks(answers.given()));
     }
 
-    private static Function<byte[], Long> comparedFromNow() {
+    static Function<byte[], Long> comparedFromNow() {
         long asked = System.currentTimeMillis();
         return bytes -> {
             long theirs = WireReader.leading(bytes, WireReader::number);
@@ -77,7 +77,7 @@ public record Clocks(Map<Integer, Long> aheadMillis) {
     }
 
     /** Of two in the middle it takes the nearer, so only a majority of the answers can call this machine's clock wrong. */
-    private long median() {
+    long median() {
         List<Long> sorted = aheadMillis.values().stream().sorted().toList();
         return sorted.isEmpty()
                 ? 0

@@ -2,12 +2,14 @@ package dev.hawser.admin;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.client.HawserException;
+import dev.hawser.directory.LatestOrders;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ public final class Evidence {
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     /** A repeated signup may get an outcome of long ago, and so need a third. */
     private static final int MOST_DATES = 3;
+    /** Of the orders about one tenant's rules that are given at once, one gets through in each round. */
+    private static final int MOST_ROUNDS = 64;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     final AdminClient calls;
@@ -116,24 +121,56 @@ public final class Evidence {
     }
 
     private Optional<LogPosition> position(long index, Duration patience) {
-        Deadline deadline = new Deadline(patience);
-        do {
+        return fromMajority(patience, "no majority of the directory's members agrees on its log", () -> {
             DirectoryQuorum quorum = calls.quorum();
-            Optional<Optional<LogPosition>> agreed = quorum.agreed(Calls.await(Answers.until(quorum.members(),
+            return quorum.agreed(Calls.await(Answers.until(quorum.members(),
                     node -> calls.position(node, index), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
                     .given());
+        });
+    }
+
+    /** By the clocks of the directory's members, so that this machine's decides nothing alone. */
+    public Instant now() {
+        long aheadMillis = present().aheadMillis();
+        return Instant.now().plusMillis(aheadMillis);
+    }
+
+    private Present present() {
+        return fromMajority(PATIENCE, "the directory took no order, since no majority of its members answers",
+                () -> Present.ask(calls));
+    }
+
+    private <T> T fromMajority(Duration patience, String otherwise, Supplier<Optional<T>> ask) {
+        Deadline deadline = new Deadline(patience);
+        do {
+            Optional<T> agreed = ask.get();
             if (agreed.isPresent()) {
                 return agreed.get();
             }
             calls.refreshQuorum();
         } while (pause(deadline));
-        throw Calls.failure(ErrorCode.UNAVAILABLE,
-                "no majority of the directory's members agrees on its log; `hawser status` says why");
+        throw Calls.failure(ErrorCode.UNAVAILABLE, otherwise + "; `hawser status` says why");
     }
 
-    /** Sends an order until a majority says what became of it. Throws if it is certainly not in the directory. */
-    public Outcome submit(SignedCommand first, Function<SignedCommand, byte[]> sign) throws InterruptedException {
-        return untilInTime(first, command -> Optional.of(submit(command.id(), sign.apply(command)))).orElseThrow();
+    /**
+     * Sends an order until a majority says what became of it. Throws if it is certainly not in the directory. It is dated by the
+     * cluster's time, and names the directory's newest entry, so that a later order voids it if it is held up.
+     */
+    public Outcome submit(SignedCommand draft, Function<SignedCommand, byte[]> sign) throws InterruptedException {
+        Present present = present();
+        SignedCommand order = draft.datedAt(draft.timeMillis() + present.aheadMillis());
+        LogPosition seen = LatestOrders.canBeOvertaken(order) ? present.newest() : null;
+        for (int rounds = 1;; rounds++) {
+            Outcome outcome = untilInTime(seen == null ? order : order.asOf(seen),
+                    command -> Optional.of(submit(command.id(), sign.apply(command)))).orElseThrow();
+            if (!Outcome.OUTDATED.equals(outcome.refusal()) || rounds == MOST_ROUNDS) {
+                return outcome;
+            }
+            // Up to there, nothing has overtaken it.
+            seen = position(outcome.index() - 1).orElseThrow();
+            order = new SignedCommand(outcome.order(), order.actor(), 0, order.changes())
+                    .renewedAt(outcome.timeMillis());
+        }
     }
 
     /** One that has expired while its signer still waits is dated again by the directory's clock, so a wrong clock stops no order. */

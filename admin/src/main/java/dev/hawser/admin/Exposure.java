@@ -71,7 +71,7 @@ public record Exposure(long index, Kind kind, int node, String subject) {
             case Change.PreferLeaders _ -> Stream.empty();
             case Change.RevokeCredential _,Change.RetireKeys _,Change.RetireAuthorities _ -> Stream.empty();
             case Change.CreateTenant _,Change.SetQuota _,Change.RaiseLevel _ -> Stream.empty();
-            case Change.EndOrders _,Change.Premise _,Change.Remark _ -> Stream.empty();
+            case Change.EndOrders _,Change.Premise _,Change.AsOf _,Change.Remark _ -> Stream.empty();
         };
     }
 

@@ -215,7 +215,7 @@ public final class Provisioning {
         return createCredential(access, tenants, label, null);
     }
 
-    /** The credential expires {@code lifetime} from now, by this machine's clock, or never if that is null. */
+    /** The credential expires {@code lifetime} from now, by the cluster's clocks, or never if that is null. */
     public NewCredential createCredential(Access access, List<String> tenants, String label,
             @Nullable Duration lifetime) throws InterruptedException {
         return createCredential(access, tenants, label, lifetime, false);
@@ -229,7 +229,7 @@ public final class Provisioning {
         BearerKey key = new BearerKey(Passes.newKey(RANDOM));
         Credential credential = Credential.of(key.hash(), access, tenants, label);
         if (lifetime != null) {
-            credential = credential.expiringAt(Instant.now().plus(lifetime));
+            credential = credential.expiringAt(evidence.now().plus(lifetime));
         }
         if (erases) {
             credential = credential.erasing();

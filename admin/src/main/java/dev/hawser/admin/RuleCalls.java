@@ -48,11 +48,17 @@ public record RuleCalls(HawserClient client) {
         }
     }
 
-    /** The answers of a majority of a shard's members, or none if so many do not answer. */
-    public CompletableFuture<List<RulesInForce>> inForce(Topology topology, String tenant, int shard) {
+    /**
+     * The answers of a majority of a shard's members, or none if so many do not answer.
+     *
+     * @param voidThrough 0, or a {@link RulesInForce#control()} that the shard's leader is to follow with another
+     */
+    public CompletableFuture<List<RulesInForce>> inForce(Topology topology, String tenant, int shard,
+            long voidThrough) {
         List<Integer> members = topology.placement(shard).current();
         int majority = Shards.majority(members.size());
-        byte[] body = new WireWriter().string(tenant).number(shard).toBytes();
+        WireWriter asked = new WireWriter().string(tenant).number(shard);
+        byte[] body = (voidThrough == 0 ? asked : asked.number(voidThrough)).toBytes();
         return Answers.until(members,
                 node -> client.withTimeout(PATIENCE).callAsync(node, IN_FORCE, body)
                         .thenApply(bytes -> WireReader.leading(bytes, RulesInForce::read)),

@@ -337,7 +337,7 @@ public sealed interface Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "key-delimiters",
-                "rules", "rules-of-tenant", "rules-in-force",
+                "rules", "rules-of-tenant", "rules-in-force", "directory-present",
                 "removals", "access",
                 "credentials",
                 "audit", "next-keys", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",
@@ -346,7 +346,8 @@ public sealed interface Request {
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "roll-call", "genesis", "archived-recoveries", "archive-recoveries", "announce",
                 "vouch", "lost-disks", "peer-hints", "bundle-memory",
-                "directory-position", "directory-fall-back", "recovery-copies", "recovery-directory",
+                "directory-present", "directory-position", "directory-fall-back", "recovery-copies",
+                "recovery-directory",
                 "recovery-directory-lacks", "recovery-node-orders", "recovery-accept-loss", "recovery-halt",
                 "recovery-archived-orders",
                 "recovery-archived-ends", "recovery-archived-purges", "recovery-found");

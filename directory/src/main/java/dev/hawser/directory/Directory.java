@@ -91,7 +91,7 @@ public final class Directory implements Membership {
     public Directory(Genesis genesis, Build build) {
         this.build = build;
         this.genesis = genesis;
-        stateMachine = new DirectoryStateMachine(genesis, build);
+        stateMachine = new DirectoryStateMachine(genesis, build, entry -> hasApplied(Shards.DIRECTORY, entry));
         position = LogPosition.origin(genesis.cluster(), Shards.DIRECTORY);
         positions.add(position);
         pinned = position;
@@ -202,7 +202,7 @@ public final class Directory implements Membership {
                 // Clients may know that a signer of the last certificate was removed, by an order that the recovery gave up.
                 stateMachine.heads.awaitCertificate(entry.index());
                 if (position.term() < control.history().firstBallot().term()) {
-                    stateMachine.rules.pauseExpiry();
+                    stateMachine.lostOrdersBefore(entry.index());
                 }
             }
             baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());

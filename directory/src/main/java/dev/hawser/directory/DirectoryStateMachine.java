@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +57,14 @@ final class DirectoryStateMachine {
     final Outcomes outcomes = new Outcomes();
     final Grants grants = new Grants();
     final RuleBook rules = new RuleBook();
+    private final LatestOrders latest = new LatestOrders();
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
     private final Provisioners provisioners;
     final Absences absences = new Absences();
     private final Hash cluster;
     private final Build build;
+    private final Predicate<LogPosition> isApplied;
     private volatile Topology topology;
     /** The oldest authority that has not ended its own orders. */
     private volatile int orderFloor;
@@ -71,10 +74,11 @@ final class DirectoryStateMachine {
     private volatile Eras eras = Eras.NONE;
     /** Of the entry that is being applied. */
     private long term;
-    /** A cluster may first start long after its founding, whose orders share an entry with the rise in level. */
-    private boolean ordersExpire;
+    /** Dates are judged by it. A cluster may first start long after its founding, whose orders share an entry with the rise in level. */
+    private int levelBeforeEntry;
 
-    DirectoryStateMachine(Genesis genesis, Build build) {
+    DirectoryStateMachine(Genesis genesis, Build build, Predicate<LogPosition> isApplied) {
+        this.isApplied = isApplied;
         this.build = build;
         accounts = new Accounts(genesis);
         cluster = genesis.cluster();
@@ -116,7 +120,8 @@ final class DirectoryStateMachine {
         return Stream.<Consumer<WireWriter>>of(
                 out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
-                heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {}).reduce(Consumer::andThen)
+                heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {},
+                level >= Build.FIFTH_LEVEL ? latest.capture() : _ -> {}).reduce(Consumer::andThen)
                 .orElseThrow();
     }
 
@@ -142,6 +147,9 @@ final class DirectoryStateMachine {
         heads.load(in, topology);
         if (level >= Build.FOURTH_LEVEL) {
             rules.load(in);
+        }
+        if (level >= Build.FIFTH_LEVEL) {
+            latest.load(in);
         }
     }
 
@@ -177,7 +185,7 @@ final class DirectoryStateMachine {
     void apply(List<DirectoryRecord> records, Proofs proofs, LogPosition position, long timeMillis) {
         long index = position.index();
         term = position.term();
-        ordersExpire = level >= Build.THIRD_LEVEL;
+        levelBeforeEntry = level;
         Topology before = topology;
         records.forEach(record -> apply(record, proofs, index, timeMillis));
         retirements.record(index, before, topology);
@@ -189,12 +197,12 @@ final class DirectoryStateMachine {
             OpenedOrder order = openIfNew(record);
             if (order != null) {
                 SignedCommand command = order.command();
-                boolean expired = ordersExpire && command.hasExpired(timeMillis);
+                boolean expired = isOutOfTime(order, timeMillis);
                 // A provisioner does not get to date its own orders.
                 outcomes.add(new Outcome(command.id(), index, order.actor(level),
                         order.byProvisioner() || expired ? timeMillis : command.timeMillis(), order.authority(),
                         command.summary(), accounts.nextShard(),
-                        expired ? Outcome.EXPIRED : carryOut(order, proofs, index)));
+                        expired ? Outcome.EXPIRED : unlessOvertaken(order, proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {
@@ -214,6 +222,33 @@ final class DirectoryStateMachine {
                         level >= Build.THIRD_LEVEL ? absences.sparesAway(topology, timeMillis) : Set.of());
             }
             topology = edit.result();
+        }
+    }
+
+    private boolean isOutOfTime(OpenedOrder order, long entryMillis) {
+        SignedCommand command = order.command();
+        boolean wouldLast = command.isPostdated(entryMillis) || (order.byProvisioner() && command.timeMillis() == 0);
+        return (levelBeforeEntry >= Build.THIRD_LEVEL && command.hasExpired(entryMillis))
+                || (levelBeforeEntry >= Build.FIFTH_LEVEL && wouldLast);
+    }
+
+    private @Nullable String unlessOvertaken(OpenedOrder order, Proofs proofs, long index) {
+        String refusal = latest.objection(order.command(), isApplied);
+        if (refusal == null) {
+            refusal = carryOut(order, proofs, index);
+            // A provisioner's refused order may name a tenant that is out of its reach.
+            if (level >= Build.FIFTH_LEVEL && (refusal == null || !order.byProvisioner())) {
+                latest.add(order.command(), index, refusal == null);
+            }
+        }
+        return refusal;
+    }
+
+    /** A recovery or a restore at this index may have lost orders. */
+    void lostOrdersBefore(long index) {
+        rules.pauseExpiry();
+        if (level >= Build.FIFTH_LEVEL) {
+            latest.voidAllBefore(index);
         }
     }
 
@@ -304,7 +339,12 @@ final class DirectoryStateMachine {
                     case Change.SetFrozen c -> accounted.setFrozen(c.tenant(), c.frozen());
                     case Change.OfRules c -> ruled.apply(c, archiveAfter != null);
                     case Change.ResumeExpiry _ -> ruled.resumeExpiry();
-                    case Change.IssueCredential c -> accounted.issue(c.credential());
+                    case Change.IssueCredential(Credential asked) -> {
+                        if (level >= Build.FIFTH_LEVEL) {
+                            asked.tenants().stream().sorted().forEach(ruled::requireNotDeleted);
+                        }
+                        accounted.issue(asked);
+                    }
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
                     case Change.AddNode c -> placed.add(c.node(), authority, eras.keyFloor());
                     case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
@@ -334,8 +374,8 @@ final class DirectoryStateMachine {
                         erasAfter = erasAfter.with(era);
                     }
                     case Change.Premise c -> placed.presume(c.topology());
-                    case Change.Remark _ -> {
-                        // The order's outcome is its whole effect.
+                    case Change.Remark _,Change.AsOf _ -> {
+                        // The order's outcome is their whole effect.
                     }
                 }
             }
@@ -349,7 +389,7 @@ final class DirectoryStateMachine {
         leaderZones = zonesAfter;
         archive = archiveAfter;
         if (erasAfter.term() != eras.term()) {
-            rules.pauseExpiry();
+            lostOrdersBefore(index);
         }
         eras = erasAfter;
         grants.add(index, command.changes());

@@ -333,8 +333,8 @@ public final class Engine {
     }
 
     /** It fails with {@link RequestRefusedException} if this replica cannot prove its answer as new as this call. */
-    public CompletableFuture<RulesInForce> rulesInForce(int shard, Tenant tenant) {
-        return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, result));
+    public CompletableFuture<RulesInForce> rulesInForce(int shard, Tenant tenant, long voidThrough) {
+        return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, voidThrough, result));
     }
 
     public CompletableFuture<ArchiveReport> archiveReport() {

@@ -2,6 +2,7 @@ package dev.hawser.node;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Clocks;
+import dev.hawser.admin.Present;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.LeaseClock;
 import dev.hawser.api.Reply;
@@ -156,6 +157,9 @@ public final class Node implements NodeContext, AutoCloseable {
             operations.registerForAdmins(Clocks.CALL,
                     (_, _) -> new Reply.Result(new WireWriter().number(wallMillis.getAsLong()).toBytes()),
                     Access.MONITOR);
+            operations.registerForAdmins(Present.CALL,
+                    (_, _) -> new Reply.Result(Present.answer(wiring.engine.directory(), wallMillis.getAsLong())),
+                    Access.PROVISIONER);
             operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
                 wiring.links.hint(call.body());
                 return new Reply.Result(new byte[0]);

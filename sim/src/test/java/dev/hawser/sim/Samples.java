@@ -213,6 +213,7 @@ public final class Samples {
                         List.of(new Era.Cut(7, new Id128(8, 9), List.of(6))))),
                 new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),
                 new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
+                new Change.AsOf(directory.position()),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }
 

@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** An operator's session with a cluster: it reads the status, and signs and submits orders. Not thread-safe. */
@@ -156,9 +157,14 @@ public final class Admin implements AutoCloseable {
 
     /** The same, but a refusal by the directory is an outcome like any other. */
     Outcome submit(SignedCommand command) throws InterruptedException {
+        return submit(command, each -> each);
+    }
+
+    /** {@code complete} fills in what depends on the order's id, which changes if it has to be dated again. */
+    Outcome submit(SignedCommand command, UnaryOperator<SignedCommand> complete) throws InterruptedException {
         return asCommand(() -> {
             evidence.requireConfirmed();
-            return evidence.submit(command, each -> sign(each, LEVEL_PATIENCE));
+            return evidence.submit(command, each -> sign(complete.apply(each), LEVEL_PATIENCE));
         });
     }
 

@@ -7,9 +7,9 @@ import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Roster;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Id128;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,14 +50,14 @@ public final class ClusterUpgrade extends AdminCommand {
         requireNone(unable, level);
 
         int target = known.getMin();
-        Id128 order = Admin.newOrderId();
-        Answers<Seal> consents = Admin.await(admin.calls().consents(status.reports().keySet(), order, target));
-        consents.failed()
-                .forEach((node, why) -> unable.put(node, "does not confirm level " + target + " (" + why + ")"));
-        requireNone(unable, level);
-
-        Change raise = new Change.RaiseLevel(target, List.copyOf(consents.given().values()));
-        admin.awaitSpread(admin.carryOut(Admin.draft(order, List.of(raise))).index());
+        admin.awaitSpread(Admin.applied(admin.submit(Admin.draft(List.of()), order -> {
+            Answers<Seal> consents = Admin.await(admin.calls().consents(status.reports().keySet(), order.id(), target));
+            consents.failed()
+                    .forEach((node, why) -> unable.put(node, "does not confirm level " + target + " (" + why + ")"));
+            requireNone(unable, level);
+            return new SignedCommand(order.id(), order.actor(), order.timeMillis(),
+                    List.of(new Change.RaiseLevel(target, List.copyOf(consents.given().values()))));
+        })).index());
         print(new Upgraded(target, level), "Raised the cluster from level " + level + " to level " + target + ".");
     }
 

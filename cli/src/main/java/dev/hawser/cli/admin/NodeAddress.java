@@ -9,6 +9,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.ClientOptions.Detour;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.placement.TopologyEdit;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
@@ -140,6 +141,10 @@ public final class NodeAddress extends HawserCommand {
         admin.awaitSpread(Judgement.order(admin, status -> {
             check.accept(status);
             List<NodeSpec> changed = changed(status.topology(), moves);
+            if (changed.isEmpty() && status.level() >= Build.FIFTH_LEVEL) {
+                // This voids a move elsewhere that may be under way.
+                changed = List.of(status.topology().node(node).spec());
+            }
             return changed.isEmpty() ? List.of() : List.of(new Change.SetAddresses(changed));
         }).index());
         ProfileFile.moveSeeds(profilePath(), moves.stream().map(PendingMove::detour).toList(), terminal());

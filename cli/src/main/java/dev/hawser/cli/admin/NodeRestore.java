@@ -4,7 +4,6 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,13 +24,12 @@ public final class NodeRestore extends AdminCommand {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         ClusterStatus status = admin.status();
-        NodeEntry entry = member(status.topology(), node);
+        member(status.topology(), node);
         if (status.silent().containsKey(node)) {
             throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
         }
-        if (entry.state() != NodeState.ACTIVE) {
-            admin.awaitSpread(admin.order(List.of(new Change.RestoreNode(node))));
-        }
+        // Even for a node that looks active, since a drain may be under way.
+        admin.awaitSpread(admin.order(List.of(new Change.RestoreNode(node))));
         int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
                 .size();
         if (member(admin.directory().topology(), node).state() != NodeState.ACTIVE) {

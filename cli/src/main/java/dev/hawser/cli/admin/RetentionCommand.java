@@ -1,9 +1,11 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.Deadline;
+import dev.hawser.admin.RuleCalls;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.node.config.Quantities;
 import java.time.Duration;
 import java.util.Comparator;
@@ -22,29 +24,40 @@ public abstract class RetentionCommand extends RuleCommand {
         @Mixin
         private Patience patience = new Patience();
 
-        final void order(Admin admin, Change change) throws InterruptedException {
+        /** A refused clearing waits too, since it may be the repeat of a run that gave the order and then timed out. */
+        final void order(Admin admin, RuleCalls.Ordered before, Change change) throws InterruptedException {
             Deadline deadline = patience.deadline();
-            admin.awaitSpread(admin.order(List.of(change)));
-            awaitArchive(admin, List.of(), deadline, patience.seconds);
+            Outcome outcome = admin.submit(Admin.draft(List.of(change)));
+            if (outcome.refusal() == null || change instanceof Change.ClearRetention) {
+                admin.awaitSpread(outcome.index());
+                voidApprovals(admin, before.shards(), deadline);
+                awaitArchive(admin, List.of(), deadline, patience.seconds);
+            }
+            Admin.applied(outcome);
         }
     }
 
     /** {@code retention set}. */
-    @Command(description = "Have a tenant's events expire, for good, once they are older than an age. Those that already are expire at once.")
+    @Command(description = "Have a tenant's events expire, for good, once they are older than an age. If some already are, it needs --yes.")
     public static final class Setting extends Changing {
         @Option(names = "--prefix", paramLabel = "TEXT", required = true, description = "The streams whose names begin with this; '' for all.")
         private String prefix = "";
 
-        @Option(names = "--max-age", paramLabel = "TIME", required = true, description = "How long after its append an event is kept, such as 12h or 90d. The unit m is minutes, not months.")
+        @Option(names = "--max-age", paramLabel = "TIME", required = true, description = "How long after its append an event is kept, in s, h or d, such as 12h or 90d.")
         private String maxAge = "";
 
+        @Option(names = "--yes", description = "Confirm that the events that are already older are to be lost.")
+        private boolean yes;
+
         private long seconds() {
+            requireUsage(!maxAge.matches("(?i)[0-9]+ *m(o|onths?|in)?"),
+                    "--max-age has no unit m, which could be minutes or months; give s, h or d, such as 180d");
             try {
                 Duration age = Quantities.duration(maxAge);
                 requireUsage(age.toSeconds() >= 1 && age.toMillisPart() == 0, "--max-age takes whole seconds, from 1s");
                 return age.toSeconds();
             } catch (IllegalArgumentException malformed) {
-                throw CliException.usage("--max-age: " + malformed.getMessage());
+                throw CliException.usage("--max-age: \"" + maxAge + "\" is not a time such as 30s, 12h or 90d");
             }
         }
 
@@ -57,7 +70,13 @@ public abstract class RetentionCommand extends RuleCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            order(admin, new Change.SetRetention(tenant, prefix, seconds()));
+            RuleCalls.Ordered ordered = ordered(admin);
+            String loss = yes
+                    ? null
+                    : new ExpiryPreview(admin.client(), ordered, prefix, seconds()).loss(admin.evidence().now());
+            requireUsage(loss == null, "nothing was set, since " + loss + ". Events older than " + age(seconds())
+                    + " would expire at once, and that cannot be undone; add --yes to go on");
+            order(admin, ordered, new Change.SetRetention(tenant, prefix, seconds()));
             printRow(new Shown(tenant, prefix, seconds()),
                     "Tenant " + tenant + "'s events expire after " + age(seconds()) + ", in " + streams(prefix) + ".");
         }
@@ -77,7 +96,7 @@ public abstract class RetentionCommand extends RuleCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            order(admin, new Change.ClearRetention(tenant, prefix));
+            order(admin, ordered(admin), new Change.ClearRetention(tenant, prefix));
             printRow(new Shown(tenant, prefix, null),
                     "Cleared tenant " + tenant + "'s retention of " + streams(prefix) + ".");
         }
@@ -110,6 +129,6 @@ public abstract class RetentionCommand extends RuleCommand {
         if (seconds % 3600 == 0) {
             return seconds % 86_400 == 0 ? seconds / 86_400 + "d" : seconds / 3600 + "h";
         }
-        return seconds % 60 == 0 ? seconds / 60 + "m" : seconds + "s";
+        return seconds + "s";
     }
 }

@@ -212,7 +212,7 @@ class GoneTest {
         write(cluster);
         cluster.ok("stream erase acme user --yes");
         cluster.ok("tenant delete globex --yes");
-        cluster.ok("retention set acme --prefix log- --max-age 1s");
+        cluster.ok("retention set acme --prefix log- --max-age 1s --yes");
         cluster.await("all has expired", () -> !cluster.ok("read acme log-1").out().contains(REMOVED));
         cluster.ok("retention clear acme --prefix log-");
     }

@@ -3,6 +3,10 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.RuleCalls;
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.log.RulesInForce;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,7 +72,7 @@ class RuleCommandsTest {
         append("ageing", "invoice-1");
         cluster.ok("retention set ageing --prefix= --max-age 90d");
         cluster.refused("retention set ageing --prefix invoice- --max-age 3650d", "cannot be kept longer");
-        cluster.ok("retention set ageing --prefix log- --max-age 1s");
+        cluster.ok("retention set ageing --prefix log- --max-age 1s --yes");
         assertEquals("90d      all streams\n1s       streams that begin with log-\n",
                 cluster.ok("retention list ageing").out());
         cluster.ok("retention resume");
@@ -79,10 +83,54 @@ class RuleCommandsTest {
     }
 
     @Test
+    void aRetentionThatWouldRemoveEventsAtOnceMustBeConfirmed() throws Exception {
+        cluster.ok("tenant create typo --shards 4");
+        append("typo", "invoice-1");
+        Thread.sleep(1100);
+        OperatedCluster.Ran unasked = cluster.run("retention set typo --prefix= --max-age 1s");
+        assertTrue(unasked.exit() == 2 && unasked.err().contains("invoice-1"), unasked.toString());
+        assertEquals("", cluster.ok("retention list typo").out());
+        cluster.ok("retention set typo --prefix log- --max-age 1s");
+        cluster.ok("retention set typo --prefix= --max-age 1d");
+        assertTrue(isKept("typo", "invoice-1"));
+    }
+
+    @Test
+    void clearingARetentionEndsOnlyOnceEarlierApprovalsAreVoid() throws Exception {
+        cluster.ok("tenant create cleared");
+        cluster.ok("retention set cleared --prefix= --max-age 1d");
+        long before = control("cleared");
+        cluster.ok("retention clear cleared");
+        assertTrue(control("cleared") > before);
+    }
+
+    private static long control(String tenant) throws Exception {
+        try (Admin admin = Admin.connect(cluster.profile)) {
+            return new RuleCalls(admin.client()).inForce(admin.directory().topology(), tenant,
+                    admin.client().locate(tenant).first(), 0).get().stream().mapToLong(RulesInForce::control).max()
+                    .orElseThrow();
+        }
+    }
+
+    @Test
+    void anOrderThatStandsIsNotReportedAsFailed(@TempDir Path dir) throws Exception {
+        try (var alone = new OperatedCluster(dir, 1, 1, Map.of())) {
+            alone.ok("archive set " + dir.resolve("archive"));
+            alone.ok("tenant create acme");
+            alone.replace(1, AdminClient.ARCHIVE_FLUSH, _ -> (_, _) -> Reply.Failure.ofTheArchive("it is not mounted"));
+            for (String line : List.of("retention set acme --prefix= --max-age 1s", "tenant delete acme --yes")) {
+                OperatedCluster.Ran ran = alone.run(line + " --timeout 2");
+                assertTrue(ran.exit() == 3 && ran.err().contains("it is ordered"), ran.toString());
+            }
+        }
+    }
+
+    @Test
     void badInputIsRefused() {
         for (String line : List.of("retention set early --max-age 1d", "retention set early --prefix a --max-age 0s",
                 "retention set early --prefix a --max-age 1500ms", "retention set early --prefix a --max-age soon",
-                "hold add early --prefix a*", "hold add early --timeout 0", "credential create --monitor --erase")) {
+                "retention set early --prefix a --max-age 6m --yes", "hold add early --prefix a*",
+                "hold add early --timeout 0", "credential create --monitor --erase")) {
             assertEquals(2, cluster.run(line).exit(), line);
         }
         cluster.refused("hold add nobody", "no such tenant");

@@ -95,6 +95,9 @@ public final class Provisioners {
                     requireSound(Limits.newNameProblem("tenant name", c.name()));
                     made.add(c.name());
                 }
+                case Change.AsOf _ -> {
+                    // It only limits the order.
+                }
                 case Change.SetQuota c -> reach.accept(c.tenant());
                 case Change.SetFrozen c -> reach.accept(c.tenant());
                 case Change.IssueCredential(Credential asked) -> {

@@ -100,8 +100,9 @@ public final class RuleBook {
         public void apply(Change.OfRules change, boolean hasArchive) {
             String tenant = accounts.tenant(change.tenant()).name();
             TenantRules old = changed.getOrDefault(tenant, of(tenant));
-            require(!old.isDeleted() || change instanceof Change.ReleaseHold,
-                    () -> "tenant " + tenant + " has been deleted");
+            if (!(change instanceof Change.ReleaseHold)) {
+                requireNotDeleted(tenant);
+            }
             String deletedBy = old.deletedBy();
             List<TenantRules.MaxAge> maxAges = new ArrayList<>(old.maxAges());
             List<TenantRules.Held> holds = new ArrayList<>(old.holds());
@@ -146,6 +147,11 @@ public final class RuleBook {
             changed.put(tenant,
                     new TenantRules(tenant, deletedBy, List.copyOf(maxAges), List.copyOf(holds),
                             List.copyOf(released)));
+        }
+
+        public void requireNotDeleted(String tenant) {
+            require(!changed.getOrDefault(tenant, of(tenant)).isDeleted(),
+                    () -> "tenant " + tenant + " has been deleted");
         }
 
         private void charge(String tenant, String texts, int rulings) {

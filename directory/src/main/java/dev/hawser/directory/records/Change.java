@@ -15,6 +15,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -163,6 +164,13 @@ public sealed interface Change {
      */
     record Premise(Hash topology) implements Change {}
 
+    /**
+     * Stands first in an order that another could undo. The order is refused if one about the same thing has come since.
+     *
+     * @param seen the newest entry of the directory when the order was made
+     */
+    record AsOf(LogPosition seen) implements Change {}
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.writeFields(out);
@@ -193,6 +201,7 @@ public sealed interface Change {
             case BeginEra c -> c.era().write(out.u8(17));
             case SetAddresses c -> out.u8(24).list(c.nodes(), NodeSpec::write);
             case Premise c -> c.topology().write(out.u8(25));
+            case AsOf c -> c.seen().write(out.u8(60));
             case Recall c -> Shards.write(c.shard(), out.u8(26)).number(c.replaces()).numbers(c.holders());
         }
     }
@@ -229,6 +238,7 @@ public sealed interface Change {
             case 53 -> new PlaceHold(in.string(), Id128.read(in), in.string());
             case 54 -> new ReleaseHold(in.string(), Id128.read(in));
             case 55 -> new ResumeExpiry();
+            case 60 -> new AsOf(LogPosition.read(in));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -268,7 +278,7 @@ public sealed interface Change {
             case SetArchive c -> "set the archive to " + c.location();
             case BeginEra c -> "restore from the archive onto " + c.era().nodes().size() + " new nodes";
             case EndOrders _ -> "end this authority's orders";
-            case Premise _ -> "if no other order came first";
+            case Premise _,AsOf _ -> "if no other order came first";
         };
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An operator's changes, applied all or not at all. Every node checks the signatures for itself, so no node can
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
  *
  * @param id random; an order is applied once, however often it is sent
  * @param actor who ran it, on the word of whoever holds the authority's key. From the second level it is not shown.
- * @param timeMillis when it was given, by the signer's clock, or 0 if it never expires
+ * @param timeMillis when it was given, as the signer says, or 0 if it never expires
  */
 public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change> changes) {
     static final int MAX_CHANGES = 1 << 17;
@@ -32,7 +34,22 @@ public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change
         return timeMillis != 0 && entryMillis - timeMillis > GOOD_FOR.toMillis();
     }
 
-    /** What takes this order's place once it has expired. Its id follows from this one's, so a repeat is still applied once. */
+    /** Whether it is dated so far after an entry of this time that it would outlast its minutes. */
+    public boolean isPostdated(long entryMillis) {
+        return timeMillis - entryMillis > GOOD_FOR.toMillis();
+    }
+
+    public SignedCommand datedAt(long millis) {
+        return new SignedCommand(id, actor, millis, changes);
+    }
+
+    /** With this {@link Change.AsOf}, in place of any that it has. */
+    public SignedCommand asOf(LogPosition seen) {
+        return new SignedCommand(id, actor, timeMillis, Stream.<Change>concat(Stream.of(new Change.AsOf(seen)),
+                changes.stream().filter(change -> !(change instanceof Change.AsOf))).toList());
+    }
+
+    /** What takes this order's place once it has been refused as out of date. Its id follows from this one's, so a repeat is still applied once. */
     public SignedCommand renewedAt(long millis) {
         return new SignedCommand(new Id128(id.high(), id.low() + 1), actor, millis, changes);
     }
@@ -73,7 +90,8 @@ public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change
 
     /** The first change of each kind, and how many more there are of it. */
     public String summary() {
-        Map<Class<?>, List<Change>> kinds = changes.stream().filter(change -> !(change instanceof Change.Premise))
+        Map<Class<?>, List<Change>> kinds = changes.stream()
+                .filter(change -> !(change instanceof Change.Premise || change instanceof Change.AsOf))
                 .collect(Collectors.groupingBy(Change::getClass, LinkedHashMap::new, Collectors.toList()));
         return kinds.values().stream()
                 .map(same -> same.getFirst().summary() + (same.size() > 1 ? " and " + (same.size() - 1) + " more" : ""))

@@ -131,19 +131,26 @@ public final class Enforcer {
         return voided;
     }
 
-    /** Tells how far a shard has carried out a tenant's rules, as of now, and has its leader begin on what is left. */
-    public void report(HostedShard shard, Tenant tenant, CompletableFuture<RulesInForce> result) {
+    /**
+     * Tells how far a shard has carried out a tenant's rules, as of now, and has its leader begin on what is left. That
+     * includes a control entry after the index {@code voidThrough}.
+     */
+    public void report(HostedShard shard, Tenant tenant, long voidThrough, CompletableFuture<RulesInForce> result) {
         Runnable refuse = () -> result.completeExceptionally(new RequestRefusedException(shard.refusal()));
         if (!shard.isAnswering()) {
             refuse.run();
             return;
         }
         enforce(shard, tenant.name());
+        long control = shard.replica.log().committedControlIndex();
+        if (control <= voidThrough) {
+            shard.replica.mark(control + 1);
+        }
         shard.awaitQuorumRead(loop.now() + loop.timeouts.request(), () -> {
             if (shard.isAnswering()) {
                 result.complete(new RulesInForce(
                         loop.store.rulings(shard.id).of(tenant.id()).stream().map(Rulings.Standing::ruling).toList(),
-                        voidEarlierApprovals(shard)));
+                        voidEarlierApprovals(shard), shard.replica.log().committedControlIndex()));
             } else {
                 refuse.run();
             }

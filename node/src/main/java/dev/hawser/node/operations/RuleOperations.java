@@ -8,11 +8,12 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 
 /** Answers {@link RuleCalls} about one tenant. */
 final class RuleOperations {
+    private record Asked(Tenant tenant, int shard, long voidThrough) {}
+
     private final Engine engine;
 
     private RuleOperations(Engine engine) {
@@ -35,13 +36,15 @@ final class RuleOperations {
     }
 
     private Reply inForce(byte[] request) throws InterruptedException, ExecutionException {
-        Map.Entry<Tenant, Integer> asked = WireReader.whole(request, in -> Map.entry(readTenant(in), in.smallNumber()));
-        if (!asked.getKey().shards().contains(asked.getValue())) {
+        Asked asked = WireReader.whole(request,
+                in -> new Asked(readTenant(in), in.smallNumber(), in.hasMore() ? in.number() : 0));
+        if (!asked.tenant.shards().contains(asked.shard)) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not one of the tenant's");
         }
         try {
             return new Reply.Result(
-                    engine.rulesInForce(asked.getValue(), asked.getKey()).get().write(new WireWriter()).toBytes());
+                    engine.rulesInForce(asked.shard, asked.tenant, asked.voidThrough).get().write(new WireWriter())
+                            .toBytes());
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof RequestRefusedException refused) {
                 throw refused;

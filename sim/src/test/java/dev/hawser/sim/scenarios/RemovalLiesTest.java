@@ -7,6 +7,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
@@ -61,13 +62,36 @@ class RemovalLiesTest {
     private static void hold(Stage s, Removing r) {
         assertNull(r.order(new Change.PlaceHold(TENANT, HOLD, "")));
         for (int tries = 0; tries < 1000; tries++) {
-            CompletableFuture<RulesInForce> shard = s.a.boot().engine().rulesInForce(0, r.tenant());
+            CompletableFuture<RulesInForce> shard = s.a.boot().engine().rulesInForce(0, r.tenant(), 0);
             s.until("the shard answers", shard::isDone);
             if (shard.join().holdsAreBinding() && !shard.join().holds().isEmpty()) {
                 return;
             }
         }
         throw new AssertionError("the hold never binds");
+    }
+
+    private static long controlAfter(Stage s, Removing r, long voidThrough) {
+        CompletableFuture<RulesInForce> shard = s.a.boot().engine().rulesInForce(0, r.tenant(), voidThrough);
+        s.until("the shard answers", shard::isDone);
+        return shard.join().control();
+    }
+
+    @Test
+    void anExpiryThatWasApprovedBeforeItsRetentionWasClearedIsVoid() {
+        Removing.play((s, r) -> {
+            Stage.Dam approvals = s.dam((_, _, message) -> message instanceof Message.Approval approval
+                    && approval.ruling() instanceof Removal);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 1)));
+            s.until("a majority approves an expiry", () -> approvals.held.size() >= 4);
+            assertNull(r.order(new Change.ClearRetention(TENANT, "")));
+            long first = controlAfter(s, r, 0);
+            for (int tries = 0; controlAfter(s, r, first) == first; tries++) {
+                assertTrue(tries < 100, "the approvals stay valid");
+            }
+            approvals.release();
+            s.never(5 * SECOND, "the expiry commits", () -> !r.committed(Removal.class).isEmpty());
+        });
     }
 
     @Test

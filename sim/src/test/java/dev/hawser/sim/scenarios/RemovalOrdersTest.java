@@ -168,7 +168,7 @@ class RemovalOrdersTest {
             Call waiting = s.send(s.a, new Request.Append(s.key, TENANT, STREAM, Request.Append.ANY_VERSION,
                     List.of(first.events().getFirst(), s.newAppend().events().getFirst())));
             assertNull(r.order(new Change.DeleteTenant(TENANT)));
-            var _ = s.a.boot().engine().rulesInForce(0, r.tenant());
+            var _ = s.a.boot().engine().rulesInForce(0, r.tenant(), 0);
             s.assume(s.world.scheduler.runUntil(() -> s.last(s.a).index() == before + 2, SECOND / 2));
             acks.release();
             assertRefused(s.await(waiting), ErrorCode.ERASED);

@@ -58,7 +58,7 @@ public final class Remover {
                 "" + Math.min(2, admin.directory().topology().shardCount()));
         key = admin.provisioning().createCredential(Access.READ_WRITE, List.of(), "torture", null, true).key();
         long start = caller.recorder.now();
-        operator.run("", "retention", "set", tenant, "--prefix", EXPIRING, "--max-age", "5s");
+        operator.run("", "retention", "set", tenant, "--prefix", EXPIRING, "--max-age", "5s", "--yes");
         retention = ended(start, ErrorCode.OUTCOME_UNKNOWN.code(), null);
     }
 

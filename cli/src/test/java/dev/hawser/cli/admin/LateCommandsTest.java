@@ -1,0 +1,82 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.admin.AdminClient;
+import dev.hawser.directory.records.Outcome;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A command's order is held up on its way, and arrives once another command has ended. */
+class LateCommandsTest {
+    private static final AtomicReference<String> MEANWHILE = new AtomicReference<>();
+
+    private static OperatedCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws Exception {
+        cluster = new OperatedCluster(dir, 1, 1, Map.of());
+        cluster.ok("archive set " + dir.resolve("archive"));
+        cluster.replace(1, AdminClient.ORDER, honest -> (credential, call) -> {
+            String line = MEANWHILE.getAndSet(null);
+            if (line != null) {
+                cluster.ok(line);
+            }
+            return honest.call(credential, call);
+        });
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static void assertVoids(String acknowledged, String late) {
+        MEANWHILE.set(acknowledged);
+        cluster.refused(late, Outcome.OVERTAKEN);
+    }
+
+    @Test
+    void aLateReleaseDoesNotEndALaterHold() {
+        cluster.ok("tenant create held");
+        cluster.ok("hold add held");
+        assertVoids("hold add held", "hold release held");
+        assertEquals("all streams\n", cluster.ok("hold list held").out());
+    }
+
+    @Test
+    void aLateRetentionDoesNotShortenALaterOne() {
+        cluster.ok("tenant create kept");
+        assertVoids("retention set kept --prefix= --max-age 180d", "retention set kept --prefix= --max-age 2s");
+        assertEquals("180d     all streams\n", cluster.ok("retention list kept").out());
+    }
+
+    @Test
+    void aProvisionersLateUnfreezeDoesNotEndALaterFreeze() {
+        Path provisioner = cluster.dir.resolve("provisioner.profile");
+        cluster.ok("credential create --provisioner --out " + provisioner);
+        assertEquals(0, cluster.run(provisioner, new byte[0], "tenant create cold").exit());
+        MEANWHILE.set("tenant freeze cold");
+        assertTrue(cluster.run(provisioner, new byte[0], "tenant unfreeze cold").err().contains(Outcome.OVERTAKEN));
+    }
+
+    @Test
+    void commandsForDifferentRulesOfOneTenantBothSucceed() {
+        cluster.ok("tenant create both");
+        MEANWHILE.set("hold add both --prefix a");
+        cluster.ok("hold add both --prefix b");
+        assertEquals(2, cluster.ok("hold list both").out().lines().count());
+    }
+
+    @Test
+    void restoringANodeThatLooksActiveIsStillAnOrder() {
+        cluster.ok("node restore 1");
+        assertTrue(cluster.ok("audit").out().contains("restore node 1"));
+    }
+}
