@@ -107,7 +107,7 @@ class RemovedAnswersTest {
     }
 
     @Test
-    void aDeletedTenantsPositionHasNoLag() throws Exception {
+    void noPositionLagsForRemovedEvents() throws Exception {
         try (var started = new OperatedCluster(dir.resolve("cluster"), 1, 1, Map.of());
                 var connected = HawserClient.connect(Profile.load(started.profile))) {
             cluster = started;
@@ -117,6 +117,11 @@ class RemovedAnswersTest {
             feeds.positions("acme").save("stopped", feeds.end(FeedScope.ofTenant("acme")));
             client.append("acme", "user", List.of(gone("u1")));
             PositionLags lags = cluster.running(1).engine().positionLags();
+            assertEquals(1, lags.survey(() -> true).size());
+
+            cluster.ok("stream erase acme user --yes");
+            assertEquals(List.of(), lags.survey(() -> true));
+            client.append("acme", "other", List.of(gone("o1")));
             assertEquals(1, lags.survey(() -> true).size());
 
             cluster.ok("tenant delete acme --yes");

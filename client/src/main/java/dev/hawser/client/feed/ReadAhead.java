@@ -14,13 +14,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the pages that a reader is about to ask for. Committed events never change, so any page that covers the
  * position asked for will do, and a wrong guess costs only time. Only a fresh answer ever says that there is no more.
  *
- * <p>It is shared by many readers and holds at most its budget. What nobody asks for is dropped within seconds.
+ * <p>It is shared by many readers and holds at most its budget. What nobody asks for is dropped within seconds, and
+ * no page is used for long, since its events may be removed.
  */
 public final class ReadAhead {
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -66,8 +68,23 @@ public final class ReadAhead {
         budget = new Track.Budget(bytes);
     }
 
-    /** The sender, with its feeds read ahead. */
-    public Feeds.Sender over(Feeds.Sender sender) {
+    /** The sender, with its feeds read ahead for the program that has the key. */
+    Feeds.Sender over(Feeds.Sender sender) {
+        return over(sender, (feed, held) -> CompletableFuture.completedFuture(held));
+    }
+
+    /**
+     * The same for a server's callers. Only events are kept: before it gives any, the shard is asked the caller's own question
+     * with a limit of 0, and so judges the key, the place and the stream's erasure as they are now.
+     */
+    public Feeds.Sender forCallers(Feeds.Sender sender) {
+        return over(sender, (feed, held) -> sender
+                .send(new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), feed.after(), 0,
+                        FeedShards.ANY_PREFIX, feed.seen(), feed.filter(), feed.token()))
+                .thenApply(verdict -> verdict instanceof Reply.Failure ? verdict : held));
+    }
+
+    private Feeds.Sender over(Feeds.Sender sender, BiFunction<Request.Feed, Reply, CompletableFuture<Reply>> give) {
         return request -> {
             // A follower of many shards fetches them side by side already.
             if (!(request instanceof Request.Feed feed) || feed.limit() == 0 || feed.mostBytes() != 0
@@ -80,7 +97,7 @@ public final class ReadAhead {
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
                     && feed.seen().fingerprint() != Anchor.UNKNOWN
                     && feed.seen().equals(held.anchorAt(feed.seen().index()))
-                            ? CompletableFuture.completedFuture(held)
+                            ? give.apply(feed, held)
                             : sender.send(feed).thenApply(reply -> {
                                 if (reply instanceof Reply.FeedPage page) {
                                     fetched(shard, feed.after(), feed.limit(), page);

@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's way through one source: the pages held for it, and where the next ones start. Under its owner's lock. */
 final class Track {
     /** A page ends with the append that takes it past its size. */
     private static final int LARGEST_PAGE_BYTES = Limits.PAGE_BYTES + Limits.APPEND_BYTES;
+    private static final long PAGE_LIFE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The memory that all tracks share. */
     static final class Budget {
@@ -42,6 +44,7 @@ final class Track {
         final int limit;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long askedAt = System.nanoTime();
+        private long arrivedAt = askedAt;
         private long charged;
         private boolean inFlight;
 
@@ -80,6 +83,9 @@ final class Track {
         }
         if (nearest.getValue().inFlight) {
             depth = Math.min(LinkWindow.MOST, depth + 1);
+        } else if (System.nanoTime() - nearest.getValue().arrivedAt > PAGE_LIFE_NANOS) {
+            clear();
+            return null;
         }
         return nearest.getValue();
     }
@@ -127,6 +133,7 @@ final class Track {
         budget.give(page.charged - kept);
         page.charged = kept;
         page.inFlight = false;
+        page.arrivedAt = System.nanoTime();
         ahead.ended(page.askedAt, bytes > 0);
     }
 

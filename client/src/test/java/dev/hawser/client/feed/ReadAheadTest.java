@@ -168,6 +168,22 @@ class ReadAheadTest {
         assertEquals(refusal, ahead.send(new Request.Feed("key", "t", null, 0, 30, 20, 0, new Anchor(30, 8))).join());
     }
 
+    @Test
+    void aPageThatIsAskedForAgainAndAgainIsFetchedAgain() throws InterruptedException {
+        AtomicInteger fetches = new AtomicInteger();
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            long after = ((Request.Feed) request).after();
+            fetches.addAndGet(after == 10 ? 1 : 0);
+            return CompletableFuture.completedFuture(page(after, after + 10, true));
+        });
+        ask(ahead, "key", 0, 20);
+        for (int asked = 0; fetches.get() < 2; asked++) {
+            assertTrue(asked < 100, "the page is kept for as long as it is asked for");
+            ask(ahead, "key", 10, 20);
+            Thread.sleep(100);
+        }
+    }
+
     private static Reply.FeedPage ask(Feeds.Sender sender, String key, long after, int limit) {
         return (Reply.FeedPage) sender.send(new Request.Feed(key, "t", null, 0, after, limit, 0, anchor(after))).join();
     }

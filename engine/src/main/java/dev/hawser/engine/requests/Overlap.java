@@ -114,7 +114,11 @@ final class Overlap {
 
     /** Whether an event has the content of the stored one with its id. Once that is purged, the id alone decides. */
     static boolean repeats(Event event, EventBatch stored, int place) {
-        return stored.hasStubs() || event.repeats(stored.unsequenced().events().get(place));
+        if (stored.hasStubs()) {
+            return true;
+        }
+        Event first = stored.unsequenced().events().get(place);
+        return PositionSaves.isSave(stored.unsequenced()) ? PositionSaves.repeats(event, first) : event.repeats(first);
     }
 
     private void misplace(Event event, String after) {

@@ -47,6 +47,8 @@ public final class PositionLags {
         final String tenant;
         /** For each shard, an index up to which no event waits. */
         final Map<Integer, Long> clearThrough = new HashMap<>();
+        /** For each shard in which an event waits, the last removal that it had then. */
+        final Map<Integer, Long> lastRemovals = new HashMap<>();
         long unreadMillis = NOTHING_UNREAD;
 
         Search(String tenant) {
@@ -57,7 +59,7 @@ public final class PositionLags {
     private final LoopView loop;
     private final ShardsView shards;
     private final Store store;
-    /** Until a position moves, the same event waits for it. That may be only in the archive by now. */
+    /** Until a position moves or events are removed, the same event waits for it. That may be only in the archive by now. */
     private Map<Save, Search> known = Map.of();
     private int furtherPages;
 
@@ -92,12 +94,18 @@ public final class PositionLags {
         furtherPages = 0;
         for (Save save : read(tenant, history -> saves(history, tenant, shard), List.<Save>of())) {
             Search search = Objects.requireNonNullElseGet(known.get(save), () -> new Search(tenant.name()));
-            if (search.unreadMillis == NOTHING_UNREAD) {
+            if (search.unreadMillis == NOTHING_UNREAD || read(tenant, _ -> mayBeRemoved(search), true)) {
+                search.lastRemovals.clear();
                 search.unreadMillis = read(tenant, history -> oldestUnread(history, tenant, shard, save, search),
                         NOTHING_UNREAD);
             }
             found.put(save, search);
         }
+    }
+
+    private boolean mayBeRemoved(Search search) {
+        return search.lastRemovals.entrySet().stream()
+                .anyMatch(then -> store.rulings(then.getKey()).lastRemoval() != then.getValue());
     }
 
     private <T> T read(Tenant tenant, Function<History, T> reader, T otherwise) {
@@ -121,20 +129,24 @@ public final class PositionLags {
     }
 
     private long oldestUnread(History history, Tenant tenant, int shard, Save save, Search search) {
-        Cursor cursor = PositionSaves.saved(history, shard, save.position, save.head.version(),
+        SavedPosition saved = SavedPosition.read(history, shard, save.position, save.head.version(),
                 new Cursor.Feed(loop.cluster().toString(), tenant.name(), null));
-        if (cursor == null) {
+        if (saved == null) {
             return NOTHING_UNREAD;
         }
+        Cursor cursor = saved.cursor();
         String stream = cursor.feed().stream();
         List<Integer> own = stream == null ? tenant.shards().shards() : List.of(tenant.shards().shardOf(stream));
         boolean ofAll = cursor.feed().tenant() == null;
+        // Anyone can write a cursor of all tenants, and see the lag. So the search has only its saver's rights.
+        Cursor.Feed feed = saved.readsAll()
+                ? cursor.feed()
+                : new Cursor.Feed(cursor.feed().cluster(), tenant.name(), stream, cursor.feed().filter());
         long oldest = NOTHING_UNREAD;
         for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
             HostedShard read = shards.get(ofAll ? slot : own.get(slot));
-            if (read != null && read.isAnswering()) {
-                oldest = Math.min(oldest,
-                        firstUnread(history, read, cursor.feed(), tenant, cursor.place(slot).after(), search));
+            if (read != null && read.isAnswering() && (feed.tenant() == null || tenant.shards().contains(read.id))) {
+                oldest = Math.min(oldest, firstUnread(history, read, feed, tenant, cursor.place(slot).after(), search));
             }
         }
         return oldest;
@@ -143,6 +155,7 @@ public final class PositionLags {
     private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from,
             Search search) {
         long after = search.clearThrough.getOrDefault(shard.id, from);
+        long lastRemoval = store.rulings(shard.id).lastRemoval();
         for (int i = 0; after < shard.committed()
                 && (i < PAGE_LIMITS.size() || furtherPages++ < MOST_FURTHER_PAGES); i++) {
             Request.Feed request = new Request.Feed("", feed.tenant(), feed.stream(), shard.id, after,
@@ -152,6 +165,7 @@ public final class PositionLags {
                             .page(after, Anchor.UNKNOWN, _ -> true));
             for (StoredEvent event : page.events()) {
                 if (!event.stream().startsWith(Limits.RESERVED_PREFIX)) {
+                    search.lastRemovals.put(shard.id, lastRemoval);
                     return event.timeMillis();
                 }
             }

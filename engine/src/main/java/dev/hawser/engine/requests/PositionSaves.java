@@ -2,17 +2,18 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.PartialSave;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
-import dev.hawser.storage.DamagedException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,36 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionSaves {
     private static final String DELETED = "";
+    /** No release takes a save of this type from a caller, so only a leader can have given it. */
+    private static final String BY_READER_OF_ALL = Limits.POSITION_TYPE + "ByReaderOfAll";
 
     private PositionSaves() {}
 
     static boolean isSave(UnsequencedAppend unsequenced) {
         return unsequenced.stream().startsWith(Limits.POSITION_PREFIX);
+    }
+
+    /** The append as it is stored. A save records its caller's rights, since nodes later read its feed on its behalf. */
+    static Request.Append withRights(Request.Append append, Credential credential, int level) {
+        boolean marks = credential.allTenants() && level >= Build.FIFTH_LEVEL
+                && append.stream().startsWith(Limits.POSITION_PREFIX) && append.events().getFirst().data().length > 0;
+        return marks
+                ? new Request.Append(append.key(), append.tenant(), append.stream(), append.expectedVersion(),
+                        List.of(withType(append.events().getFirst(), BY_READER_OF_ALL)))
+                : append;
+    }
+
+    static boolean isByReaderOfAll(Event save) {
+        return save.type().equals(BY_READER_OF_ALL);
+    }
+
+    /** A retry may come with other rights, or at another level. */
+    static boolean repeats(Event save, Event stored) {
+        return withType(save, stored.type()).repeats(stored);
+    }
+
+    private static Event withType(Event save, String type) {
+        return new Event(save.id(), type, save.data(), save.json(), save.metadata(), save.occurredAt());
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */
@@ -42,13 +68,15 @@ final class PositionSaves {
         }
         PartialSave part = PartialSave.parse(text);
         if (part != null && deliberate && version > 0 && loop.directory.level() >= Build.FOURTH_LEVEL) {
-            Cursor saved = saved(history, shard, key, version, new Cursor.Feed(cluster, unsequenced.tenant(), null));
-            return saved != null && part.depth() == PartialSave.depthOf(savedText(history, shard, key, version)) + 1
-                    && part.applyTo(saved) ? null : badToken("this partial save does not fit the position");
+            SavedPosition saved = SavedPosition.read(history, shard, key, version,
+                    new Cursor.Feed(cluster, unsequenced.tenant(), null));
+            return saved != null && part.depth() == saved.depth() + 1
+                    && part.places().size() <= Math.min(saved.cursor().width(), loop.directory.shardCount())
+                    && part.applyTo(saved.cursor()) ? null : badToken("this partial save does not fit the position");
         }
         Cursor next = Cursor.decodePosition(text,
                 new Cursor.Feed(cluster, unsequenced.tenant(), null));
-        if (next == null) {
+        if (next == null || next.width() > loop.directory.shardCount()) {
             return badToken("this is not a cursor of this tenant's feed, of one of its streams or of all tenants;"
                     + " save one that the feed has just returned");
         }
@@ -57,42 +85,21 @@ final class PositionSaves {
                     "a position of a feed with a prefix, since or until needs level "
                             + Build.FOURTH_LEVEL + "; finish the cluster's upgrade");
         }
-        String old = version == 0 ? DELETED : savedText(history, shard, key, version);
+        String old = version == 0 ? DELETED : SavedPosition.save(history, shard, key, version).text();
         if (old.equals(DELETED)) {
             return null;
         }
-        Cursor saved = saved(history, shard, key, version,
+        SavedPosition saved = SavedPosition.read(history, shard, key, version,
                 new Cursor.Feed(cluster, unsequenced.tenant(), next.feed().stream()));
-        if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
+        if (saved == null ? !deliberate : !saved.cursor().isOfSameFeed(next)) {
             return badToken("this position holds a cursor of another feed, or of another prefix, since or until;"
                     + " give each feed's position its own name");
         }
-        if (saved != null && !deliberate && next.isBehind(saved)) {
+        if (saved != null && !deliberate && next.isBehind(saved.cursor())) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "the position is already past this cursor, so another"
                     + " reader may be using it; to rewind it, give the expected version " + version, 0, version);
         }
         return null;
-    }
-
-    /** What a position held at a committed version, or null if that is no cursor. It may wait for the disk. */
-    static @Nullable Cursor saved(History history, int shard, Id128 key, long version, Cursor.Feed likely) {
-        String text = savedText(history, shard, key, version);
-        PartialSave part = PartialSave.parse(text);
-        if (part == null || version == 1) {
-            return Cursor.decodePosition(text, likely);
-        }
-        Cursor cursor = saved(history, shard, key, version - 1, likely);
-        return cursor != null && part.applyTo(cursor) ? cursor : null;
-    }
-
-    private static String savedText(History history, int shard, Id128 key, long version) {
-        long index = history.findVersion(shard, key, version);
-        if (Pages.entry(history, shard, index).body() instanceof EventBatch eventBatch
-                && eventBatch.unsequenced().streamKey().equals(key)
-                && eventBatch.lastVersion() == version) {
-            return eventBatch.unsequenced().events().getLast().text();
-        }
-        throw new DamagedException(shard, 0);
     }
 
     private static Reply.Failure badToken(String message) {

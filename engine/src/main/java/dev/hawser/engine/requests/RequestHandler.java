@@ -308,7 +308,8 @@ public final class RequestHandler {
             return refusal;
         }
         switch (write) {
-            case Request.Append append -> start(shard, new PendingAppend(loop, append, admitted, bytes, reply));
+            case Request.Append append -> start(shard, new PendingAppend(loop,
+                    PositionSaves.withRights(append, permit.credential(), directory.level()), admitted, bytes, reply));
             case Request.Batch batch ->
                 new PendingBatch(loop, batch, admitted, reply).start(append -> lookAhead(shard, append));
             case Request.Erase erase -> erasures.start(shard, erase, admitted, reply);

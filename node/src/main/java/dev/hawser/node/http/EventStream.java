@@ -17,8 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -46,18 +48,20 @@ final class EventStream implements Response.Chunks {
     private final int pageEvents;
     private final int pageBytes;
     private final ToIntFunction<StoredEvent> framing;
-    private final Supplier<CompletableFuture<Reply>> keyCheck;
+    private final Function<String, CompletableFuture<Reply>> keyCheck;
     private final Duration heartbeat;
     private final Executor encoder;
     /** What is left of the last batch, in pieces that each end with a message. */
     private final ArrayDeque<Supplier<CompletableFuture<List<ByteBuffer>>>> unsent = new ArrayDeque<>();
+    /** One of the tenants that the last batch tells of. A key that reads several here reads all. */
+    private Optional<String> tenant = Optional.empty();
     private boolean ended;
     /** The last page said that there is more. The proof that there is none may come with no event. */
     private boolean saidMore;
 
-    /** @param keyCheck is refused once the reader's key can no longer be honoured */
+    /** @param keyCheck is refused once the reader's key can no longer be honoured for a tenant */
     EventStream(Follower follower, FeedLease lease, FeedScope scope, int width, int pageEvents,
-            Supplier<CompletableFuture<Reply>> keyCheck,
+            Function<String, CompletableFuture<Reply>> keyCheck,
             Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
@@ -148,14 +152,16 @@ final class EventStream implements Response.Chunks {
 
     /** Events are fetched ahead of a slow reader, so the key that they were fetched with may have been revoked since. */
     private CompletableFuture<List<ByteBuffer>> nextPiece() {
-        return unsent.remove().get().thenCompose(piece -> keyCheck.get().thenApply(reply -> {
+        return unsent.remove().get().thenCompose(piece -> tenant.map(keyCheck).map(check -> check.thenApply(reply -> {
             Problem.expect(Reply.class, reply);
             return piece;
-        }));
+        })).orElseGet(() -> CompletableFuture.completedFuture(piece)));
     }
 
     private void queue(FeedBatch batch) {
         List<StoredEvent> events = batch.events();
+        tenant = Stream.concat(events.stream().map(StoredEvent::tenant), batch.gaps().stream().map(Gap::tenant))
+                .findFirst();
         saidMore = inPages && batch.more();
         if (!inPages) {
             queueGaps(batch);

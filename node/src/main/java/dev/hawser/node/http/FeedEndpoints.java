@@ -21,7 +21,7 @@ final class FeedEndpoints {
     private final HttpLimits limits;
 
     FeedEndpoints(Backend backend, HttpLimits limits, ReadAhead ahead) {
-        sender = ahead.over(backend::send);
+        sender = ahead.forCallers(backend::send);
         this.backend = backend;
         this.limits = limits;
     }
@@ -75,7 +75,6 @@ final class FeedEndpoints {
         String cursor = call.target().text("cursor");
         FeedLease lease = new FeedLease(sender, call.reservation());
         Executor bulk = backend.bulk(call.reservation().payer());
-        // A new one looks up the feed's shards, and so checks the key, before it takes any page that was read ahead.
         Feeds feeds = new Feeds(lease, key, backend.cluster(), bulk);
         if (!EventStream.isAskedFor(call.headers())) {
             call.reserve(Resource.BULK_READS, 1);
@@ -85,14 +84,13 @@ final class FeedEndpoints {
                                     pageEnd(batch.cursor(), batch.more()))));
         }
         call.reserve(Resource.STREAMS, 1);
-        Request keyCheck = scope.tenant() == null ? new Request.Routes(key) : new Request.Locate(key, call.tenant());
         int pageEvents = call.target().text("limit") == null ? Integer.MAX_VALUE : limit;
         String known = place(call.target(), call.headers());
         return from(call, feeds, scope, known, start -> feeds.widthAsync(scope).thenCompose(width -> {
             lease.addToEach(EventStream.framing(scope, width));
             return feeds.followAsync(scope, start)
                     .thenApply(follower -> new EventStream(follower, lease, scope, width, pageEvents,
-                            () -> backend.send(keyCheck),
+                            tenant -> backend.send(new Request.Locate(key, tenant)),
                             limits.heartbeat(), bulk).response(call.headers(), known == null ? start : null));
         }));
     }

@@ -57,7 +57,7 @@ final class GroupEndpoints {
 
     GroupEndpoints(Backend backend, ReadAhead ahead) {
         this.backend = backend;
-        sender = ahead.over(backend::send);
+        sender = ahead.forCallers(backend::send);
     }
 
     CompletableFuture<Response> next(HttpCall call) {

@@ -23,6 +23,7 @@ import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.Worker;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Access;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.loop.Counters;
@@ -35,6 +36,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +100,45 @@ class ConsumersTest {
         positions.reset("whole", true);
         positions.delete("stream");
         assertEquals(0, behind(lags, "laggard"));
+    }
+
+    @Test
+    void aPositionsLagShowsOnlyWhatItsSaverMayRead() {
+        tenant("clinic", 1).append("clinic", "patient-70", List.of(Events.json("", "1")));
+        HawserClient curious = tenant("curious", 1);
+        Feeds ofAll = Feeds.of(cluster.nodes.admin());
+        String start = ofAll.beginning(FeedScope.ofAllTenants().withPrefix("patient-7"));
+        PositionLags lags = cluster.nodes.node(1).engine().positionLags();
+        Await.until("the level has risen",
+                () -> cluster.nodes.node(1).engine().directory().level() >= Build.FIFTH_LEVEL);
+
+        List<Event> save = save("first", start);
+        cluster.nodes.admin().append("curious", Limits.POSITION_PREFIX + "p", save);
+        assertEquals(1, behind(lags, "curious"));
+        assertTrue(curious.append("curious", Limits.POSITION_PREFIX + "p", save).duplicate());
+
+        curious.append("curious", Limits.POSITION_PREFIX + "p", 1,
+                save("part", new PartialSave(1, 0, 0, List.of()).text()));
+        assertEquals(0, behind(lags, "curious"));
+        Feeds.of(curious).positions("curious").save("p", start);
+        assertEquals(0, behind(lags, "curious"));
+        curious.append("curious", "patient-71", List.of(Events.json("", "1")));
+        assertEquals(1, behind(lags, "curious"));
+        ofAll.positions("curious").delete("p");
+    }
+
+    @Test
+    void aSaveHasNoMorePlacesThanItsFeed() {
+        HawserClient client = tenant("hoarder", 1);
+        String stream = Limits.POSITION_PREFIX + "p";
+        Cursor.Feed feed = new Cursor.Feed(client.cluster(), "hoarder", null);
+        assertEquals(ErrorCode.BAD_TOKEN, assertThrows(HawserException.class,
+                () -> client.append("hoarder", stream, save("wide", Cursor.start(feed, 65_536).text()))).code());
+
+        client.append("hoarder", stream, save("whole", Cursor.start(feed, 1).text()));
+        PartialSave repeats = new PartialSave(1, 0, 0, Collections.nCopies(2, new Cursor.Place(0, 0, 0, 0, 0)));
+        assertEquals(ErrorCode.BAD_TOKEN, assertThrows(HawserException.class,
+                () -> client.append("hoarder", stream, 1, save("part", repeats.text()))).code());
     }
 
     @Test
@@ -189,6 +230,10 @@ class ConsumersTest {
         assertEquals(1, behind(watching, "buried"));
         assertEquals(1, behind(cluster.nodes.node(1).engine().positionLags(), "buried"));
         positions.delete("dead");
+    }
+
+    private static List<Event> save(String id, String text) {
+        return List.of(Event.binary(id, Limits.POSITION_TYPE, text.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static HawserClient tenant(String name, int shards) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -65,6 +67,35 @@ class LongCallsTest implements Backend {
         assertTrue(text(stream.next().join()).startsWith("event: problem"));
         assertEquals(List.of(), stream.next().join());
         stream.close();
+    }
+
+    @Test
+    void norDoesTheStreamOfAllTenants() {
+        events = 200;
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofAllTenants()).serve(call("/v1/feed", "", new AtomicBoolean(true))).join().rest();
+        assertTrue(text(stream.next().join()).contains("\"version\":1,"));
+        revoked = true;
+        assertTrue(text(stream.next().join()).startsWith("event: problem"));
+        stream.close();
+    }
+
+    @Test
+    void aPageThatWasReadAheadIsNotGivenToARevokedKey() {
+        events = 5000;
+        Endpoints.Endpoint feed = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(64 << 20))
+                .of(_ -> FeedScope.ofAllTenants());
+        Function<String, CompletableFuture<Response>> page = cursor -> {
+            HttpCall call = call("/v1/feed?limit=100&cursor=" + cursor, "", new AtomicBoolean(true));
+            call.headers().remove("Accept");
+            return feed.serve(call);
+        };
+        String cursor = "";
+        for (int i = 0; i < 3; i++) {
+            cursor = text(page.apply(cursor).join().body()).replaceFirst("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
+        }
+        revoked = true;
+        assertEquals(401, refusal(page.apply(cursor)));
     }
 
     /** A reader that has stalled is charged for the ids of a wide feed, and for the lines of a tall payload. */
@@ -156,13 +187,16 @@ class LongCallsTest implements Backend {
         return pieces.stream().map(UTF_8::decode).collect(Collectors.joining());
     }
 
+    /** As at a node that passes its requests on, routes need no key. */
     @Override
     public synchronized CompletableFuture<Reply> send(Request request) {
         return request instanceof Request.Feed feed && (feed.shard() > 0 || feed.after() >= events)
                 && feed.waitMillis() > 1
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture(
-                                revoked ? Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked") : answer(request));
+                                revoked && !(request instanceof Request.Routes)
+                                        ? Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked")
+                                        : answer(request));
     }
 
     private Reply answer(Request request) {
@@ -193,7 +227,8 @@ class LongCallsTest implements Backend {
         long through = Math.min(events, feed.after() + feed.limit());
         return new Reply.FeedPage(LongStream.rangeClosed(feed.after() + 1, through)
                 .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, event))
-                .toList(), through, through < events);
+                .toList(), through, through < events,
+                LongStream.rangeClosed(feed.after(), through).mapToObj(index -> new Anchor(index, 1)).toList());
     }
 
     @Override
