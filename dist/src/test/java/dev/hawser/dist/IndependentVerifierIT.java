@@ -127,7 +127,8 @@ class IndependentVerifierIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"format-2, ca.pem", "format-3, founding-ca.pem", "level-3, founding-ca.pem"})
+    @CsvSource({"format-2, ca.pem", "format-3, founding-ca.pem", "level-3, founding-ca.pem",
+            "format-4, founding-ca.pem"})
     void laterReleasesProofsVerify(String folder, String root) throws Exception {
         String stored = "'" + Path.of("../compat", folder).toRealPath() + "'";
         assertEquals(5,

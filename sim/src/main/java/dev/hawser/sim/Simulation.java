@@ -333,7 +333,9 @@ public final class Simulation {
                 operator.raiseLevel(Build.THIRD_LEVEL);
             }
             if (dice.oneIn(2)) {
-                world.scheduler.after(dice.nextLong(shortest), operator::raiseLevel);
+                long upgrade = dice.nextLong(shortest);
+                world.scheduler.after(upgrade / 2, () -> operator.raiseLevel(Build.FOURTH_LEVEL));
+                world.scheduler.after(upgrade, operator::raiseLevel);
             }
         }
         clients.addTenant();

@@ -173,7 +173,7 @@ class RemovedAnswersTest {
         assertTrue(cluster.ok("stream erase acme user --yes --json").json().get("duplicate").asBoolean());
 
         cluster.ok("tenant delete globex --yes");
-        cluster.ok("retention set acme --prefix log- --max-age 1s");
+        cluster.ok("retention set acme --prefix log- --max-age 1s --yes");
         cluster.await("they expire", () -> client.read("acme", "log-a", ReadOptions.forward()).events().isEmpty());
         cluster.ok("retention clear acme --prefix log-");
         client.append("acme", "log-a", 3, List.of(kept("a4"), kept("a5")));

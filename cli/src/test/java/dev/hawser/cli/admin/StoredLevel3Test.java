@@ -12,10 +12,14 @@ class StoredLevel3Test extends StoredFormat3Test {
         folder = folder.resolveSibling("level-3");
     }
 
+    int level() {
+        return Build.THIRD_LEVEL;
+    }
+
     @Test
     void itStaysAtItsLevelUntilItIsUpgraded() throws Exception {
         start();
-        assertEquals(Build.THIRD_LEVEL, cluster.ok("cluster upgrade --json").json().get("previous_level").asInt());
+        assertEquals(level(), cluster.ok("cluster upgrade --json").json().get("previous_level").asInt());
         cluster.stop(NODES);
         cluster.start(NODES);
         cluster.awaitAtRest();

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The types, fields and constants that a release has in its messages and on its disks. */
@@ -33,9 +35,13 @@ final class Vocabulary {
                         .addAll(words.subList(1, words.size())));
     }
 
-    static Vocabulary load(String resource) {
+    static Vocabulary load(String... resources) {
+        return new Vocabulary(Stream.of(resources).map(Vocabulary::text).collect(Collectors.joining()));
+    }
+
+    private static String text(String resource) {
         try (InputStream in = Objects.requireNonNull(Vocabulary.class.getResourceAsStream(resource), resource)) {
-            return new Vocabulary(new String(in.readAllBytes(), StandardCharsets.UTF_8));
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -47,7 +53,7 @@ final class Vocabulary {
         if (value instanceof Collection<?> items) {
             return items.stream().map(this::firstUnknown).filter(Objects::nonNull).findFirst().orElse(null);
         } else if (value instanceof Entry entry) {
-            return entry.body().hasFormat4Events()
+            return entry.body().hasFormat4Events() && !membersByType.containsKey("Sections")
                     ? "events of format 4"
                     : firstUnknown(List.of(entry.header(), entry.body()));
         } else if (value == null || !value.getClass().getName().startsWith("dev.hawser.")) {

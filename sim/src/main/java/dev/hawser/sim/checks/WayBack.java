@@ -10,9 +10,10 @@ import dev.hawser.sim.world.World;
 import dev.hawser.storage.StoredBase;
 import org.jspecify.annotations.Nullable;
 
-/** Until the cluster's level has risen, a node sends and stores nothing that the release before cannot read. */
+/** Until the cluster's level has risen, a node sends and stores nothing that the release of that level cannot read. */
 final class WayBack extends Check {
-    private static final Vocabulary RELEASED = Vocabulary.load("level-3.txt");
+    private static final Vocabulary THIRD = Vocabulary.load("level-3.txt");
+    private static final Vocabulary FOURTH = Vocabulary.load("level-3.txt", "level-4.txt");
     /** States last for many turns, and a look at each turn would slow the simulator. */
     private static final int TURNS_PER_LOOK = 17;
 
@@ -39,7 +40,7 @@ final class WayBack extends Check {
 
     @Override
     public void stepped(Boot boot) {
-        if (!hasRisen(boot) && ++turns % TURNS_PER_LOOK == 0) {
+        if (level(boot) < Build.FIFTH_LEVEL && ++turns % TURNS_PER_LOOK == 0) {
             for (WatchedStore.Shadow shadow : boot.store().shadows().values()) {
                 requireKnown(boot, "stores", shadow.syncedHardState);
             }
@@ -49,12 +50,15 @@ final class WayBack extends Check {
     }
 
     private void requireKnown(Boot boot, String verb, @Nullable Object value) {
-        String unknown = hasRisen(boot) ? null : RELEASED.firstUnknown(value);
-        require(unknown == null, () -> boot + " " + verb + " " + unknown + " below level " + Build.FOURTH_LEVEL);
+        int level = level(boot);
+        if (level < Build.FIFTH_LEVEL) {
+            String unknown = (level == Build.FOURTH_LEVEL ? FOURTH : THIRD).firstUnknown(value);
+            require(unknown == null, () -> boot + " " + verb + " " + unknown + " at level " + level);
+        }
     }
 
     /** The history learns of the rise only when the turn in which a node applied it has ended. */
-    private boolean hasRisen(Boot boot) {
-        return Math.max(history.directory().level(), boot.engine().directory().level()) >= Build.FOURTH_LEVEL;
+    private int level(Boot boot) {
+        return Math.max(history.directory().level(), boot.engine().directory().level());
     }
 }
