@@ -56,7 +56,7 @@ final class EventStream implements Response.Chunks {
     /** One of the tenants that the last batch tells of. A key that reads several here reads all. */
     private Optional<String> tenant = Optional.empty();
     private boolean ended;
-    /** The last page said that there is more. The proof that there is none may come with no event. */
+    /** No page since the last event, or since the start, has said that there is no more. The proof that there is none may come with no event. */
     private boolean saidMore;
 
     /** @param keyCheck is refused once the reader's key can no longer be honoured for a tenant */
@@ -73,6 +73,7 @@ final class EventStream implements Response.Chunks {
         this.keyCheck = keyCheck;
         this.heartbeat = heartbeat;
         this.encoder = encoder;
+        saidMore = inPages;
     }
 
     /** What a message adds to an event of a feed of so many shards. Its id, or its data lines, can be most of it. */

@@ -27,12 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,15 @@ class LongCallsTest implements Backend {
             piece = text(stream.next().join());
         }
         assertTrue(sent.indexOf("\"version\":3000,") > 0);
+        stream.close();
+    }
+
+    @Test
+    void andToAReaderThatIsAlreadyCurrent() {
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, new ReadAhead(0))
+                .of(_ -> FeedScope.ofAllTenants()).serve(call("/v1/feed", "", new AtomicBoolean(true))).join().rest();
+        assertTrue(Stream.generate(() -> text(stream.next().orTimeout(10, TimeUnit.SECONDS).join())).limit(30)
+                .anyMatch(piece -> piece.contains("\"more\":false")));
         stream.close();
     }
 
