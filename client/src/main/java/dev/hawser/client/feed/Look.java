@@ -12,13 +12,13 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search of another worker's shards for an event that waits. Only shards that have just answered are read, one page at a
+ * A search of another worker's shards for an event or a gap that waits. Only shards that have just answered are read, one page at a
  * time, so one that is down holds up no other.
  */
 final class Look {
     private final FeedShards shards;
     private final Executor executor;
-    /** No event lies between where the search began and this. */
+    /** No event or gap lies between where the search began and this. */
     private final Cursor clear;
     private final Set<Integer> searching = new HashSet<>();
     private final ArrayDeque<Integer> due = new ArrayDeque<>();
@@ -75,7 +75,7 @@ final class Look {
 
     private synchronized void receive(int slot, boolean wasFetch, Fetched reply) {
         fetching &= !wasFetch;
-        if (reply instanceof Tally tally && tally.events() > 0) {
+        if (reply instanceof Tally tally && tally.events() + tally.gaps() > 0) {
             eventWaits = true;
             stop();
         } else if (reply instanceof Tally tally) {

@@ -60,6 +60,9 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
                 }
             } else if (!seen) {
                 filtered |= !event.stream().startsWith(Limits.RESERVED_PREFIX);
+                if (page.endsEntry(i) && !events.isEmpty() && events.get(events.size() - 1).index() == event.index()) {
+                    places.set(places.size() - 1, Cursor.Place.after(from.slot(), page.anchorAt(event.index())));
+                }
             }
             if (!events.isEmpty() && page.endsAppend(i)) {
                 ends.set(events.size() - 1);

@@ -28,6 +28,7 @@ final class Survey {
     private final Executor executor;
     private final ArrayDeque<Cursor.Place> due = new ArrayDeque<>();
     private long events;
+    private long gaps;
     private long bytes;
     private @Nullable Instant oldest;
 
@@ -61,19 +62,20 @@ final class Survey {
                 });
     }
 
-    /** Counts about {@code most} events. */
+    /** Counts until it has met about {@code most} events and gaps. */
     CompletableFuture<Lag> lag(int most) {
         IntStream.range(0, shards.width()).mapToObj(cursor::place).forEach(due::add);
         return count(most, this::add);
     }
 
-    /** Whether, in these slots, a reader would get an event on its way to {@code end}. */
+    /** Whether, in these slots, a reader would get an event or a gap on its way to {@code end}. */
     CompletableFuture<Boolean> findsEventBefore(Cursor end, IntPredicate slots) {
         IntStream.range(0, shards.width()).filter(slots).mapToObj(cursor::place)
                 .filter(place -> place.isBefore(end.place(place.slot()))).forEach(due::add);
         return count(1, tally -> {
             Cursor.Place last = end.place(tally.end().slot());
-            if (tally.events() > 0 && !last.isBefore(tally.first())) {
+            // Only the end of a gap is known, and it may begin anywhere before that.
+            if (tally.gaps() > 0 || (tally.events() > 0 && !last.isBefore(tally.first()))) {
                 events++;
             } else if (tally.more() && tally.end().isBefore(last)) {
                 due.add(tally.end());
@@ -82,7 +84,7 @@ final class Survey {
     }
 
     private CompletableFuture<Lag> count(int most, Consumer<Tally> add) {
-        if (due.isEmpty() || events >= most || (events > 0 && bytes >= MOST_BYTES)) {
+        if (due.isEmpty() || events + gaps >= most || (events > 0 && bytes >= MOST_BYTES)) {
             return CompletableFuture.completedFuture(new Lag(events, !due.isEmpty(), oldest));
         }
         // Even to find one event, many saved positions may have to be passed.
@@ -101,6 +103,7 @@ final class Survey {
         Instant first = tally.oldest();
         oldest = oldest == null || (first != null && first.isBefore(oldest)) ? first : oldest;
         events += tally.events();
+        gaps += tally.gaps();
         bytes += tally.bytes();
         if (tally.more()) {
             due.add(tally.end());

@@ -3,6 +3,7 @@ package dev.hawser.client.feed;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Gap;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
@@ -38,6 +39,8 @@ final class FakeShards implements Feeds.Sender {
     volatile int history = Anchor.UNKNOWN;
     /** These never answer, as a shard without a majority does not until the client's deadline. */
     final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
+    final Set<StoredEvent> expired = ConcurrentHashMap.newKeySet();
 
     FakeShards(int width) {
         range = new ShardRange(width / 2, width, width + 3);
@@ -121,18 +124,25 @@ final class FakeShards implements Feeds.Sender {
             return;
         }
         List<StoredEvent> events = new ArrayList<>();
+        List<Gap> gaps = new ArrayList<>();
         int through = (int) Math.min(feed.after(), commit);
-        while (through < commit && events.size() < feed.limit()) {
+        while (through < commit && events.size() + gaps.size() < feed.limit()) {
             log.get(through++).stream()
                     .filter(event -> feed.tenant() == null || feed.tenant().equals(event.tenant()))
                     .filter(event -> feed.stream() == null || feed.stream().equals(event.stream()))
-                    .forEach(events::add);
+                    .forEach(event -> {
+                        if (expired.contains(event)) {
+                            gaps.add(new Gap(event.tenant(), event.stream(), Gap.Reason.EXPIRED, event.index(), 0, 1));
+                        } else {
+                            events.add(event);
+                        }
+                    });
         }
         eventsServed.addAndGet(events.size());
         pagesServed.addAndGet(events.isEmpty() ? 0 : 1);
         reply.complete(new Reply.FeedPage(events, through, through < commit, LongStream
                 .rangeClosed(Math.min(feed.after(), through), through).mapToObj(index -> anchor(log, index)).toList(),
-                history));
+                history, List.of(), gaps));
     }
 
     /** Each entry is another object, so its identity can stand for its hash. */
