@@ -207,7 +207,7 @@ public final class Evidence {
             Calls.await(calls.offer(calls.quorum().members(), record));
         } while (deadline.pause());
         throw Calls.failure(ErrorCode.OUTCOME_UNKNOWN,
-                "the order may or may not have been committed; `hawser audit` will show which");
+                "the order may or may not have been committed; `hawser audit` will show which, once the directory has a leader");
     }
 
     /** Whether an order of this session is known to have committed. */

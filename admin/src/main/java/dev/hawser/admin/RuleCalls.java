@@ -23,16 +23,16 @@ public record RuleCalls(HawserClient client) {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** What the directory has for one tenant. */
-    public record Ordered(ShardRange shards, TenantRules rules) {
+    public record Ordered(ShardRange shards, TenantRules rules, boolean expiryIsPaused) {
         public void write(WireWriter out) {
             shards.write(out);
-            rules.write(out);
+            rules.write(out).bool(expiryIsPaused);
         }
     }
 
     public Ordered ordered(int node, String tenant) {
         return WireReader.leading(client.call(node, OF_TENANT, new WireWriter().string(tenant).toBytes()),
-                in -> new Ordered(ShardRange.read(in), TenantRules.read(in)));
+                in -> new Ordered(ShardRange.read(in), TenantRules.read(in), in.hasMore() && in.bool()));
     }
 
     /** Of each tenant that has had any. */

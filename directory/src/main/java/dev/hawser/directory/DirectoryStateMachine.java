@@ -246,7 +246,7 @@ final class DirectoryStateMachine {
 
     /** A recovery or a restore at this index may have lost orders. */
     void lostOrdersBefore(long index) {
-        rules.pauseExpiry();
+        rules.pauseExpiry(level >= Build.FIFTH_LEVEL);
         if (level >= Build.FIFTH_LEVEL) {
             latest.voidAllBefore(index);
         }

@@ -80,7 +80,7 @@ class TenantRulesTest {
         assertEquals("shard 0 has no room for more deletions, retentions and holds", refusal);
         assertNull(cluster.run(new Change.PlaceHold("b", HOLD, "x"), new Change.SetRetention("b", "y", 5),
                 new Change.ReleaseHold("b", new Id128(2, 2))));
-        cluster.directory.rules().pauseExpiry();
+        cluster.directory.rules().pauseExpiry(false);
         byte[] base = cluster.directory.base().encode();
         Directory restarted = cluster.start(base);
         assertEquals(cluster.directory.rules().all(), restarted.rules().all());

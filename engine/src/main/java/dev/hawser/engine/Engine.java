@@ -35,6 +35,7 @@ import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.removals.Enforcer;
+import dev.hawser.engine.removals.RemovalFlushes;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.CopyMeter;
@@ -147,7 +148,8 @@ public final class Engine {
         Approvals approvals = new Approvals(shards,
                 then -> directoryReads.await(current -> then.accept(current && isCurrent())));
         enforcer = new Enforcer(shards, approvals);
-        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals);
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals,
+                new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));

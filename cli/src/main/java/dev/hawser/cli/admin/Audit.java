@@ -1,9 +1,12 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.NodeStatus;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.protocol.Shards;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -14,6 +17,15 @@ public final class Audit extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
+        // Before the list, which then has every order that had reached an earlier leader and ever commits.
+        admin.evidence().lastSeen();
+        Collection<NodeStatus> members = Admin.await(admin.calls().reports(admin.calls().quorum().members())).given()
+                .values();
+        if (!members.isEmpty() && members.stream().flatMap(member -> member.replicas().stream())
+                .noneMatch(replica -> replica.shard() == Shards.DIRECTORY && replica.writable())) {
+            terminal().note(
+                    "hawser: the directory has no leader, so an order that is not listed may still commit once it has one");
+        }
         for (Outcome order : list(admin, AdminClient::audit)) {
             String time = Instant.ofEpochMilli(order.timeMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
             printRow(

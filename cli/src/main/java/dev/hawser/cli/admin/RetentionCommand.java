@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.RuleCalls;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
@@ -77,6 +78,9 @@ public abstract class RetentionCommand extends RuleCommand {
             requireUsage(loss == null, "nothing was set, since " + loss + ". Events older than " + age(seconds())
                     + " would expire at once, and that cannot be undone; add --yes to go on");
             order(admin, ordered, new Change.SetRetention(tenant, prefix, seconds()));
+            if (ordered.expiryIsPaused()) {
+                terminal().note("hawser: " + RuleBook.PAUSED);
+            }
             printRow(new Shown(tenant, prefix, seconds()),
                     "Tenant " + tenant + "'s events expire after " + age(seconds()) + ", in " + streams(prefix) + ".");
         }

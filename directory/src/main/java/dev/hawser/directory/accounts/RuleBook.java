@@ -54,8 +54,12 @@ public final class RuleBook {
     }
 
     /** A recovery or a restore may have lost a hold or a longer retention, and what expired meanwhile could not be brought back. */
-    public void pauseExpiry() {
-        expiryIsPaused = all().stream().anyMatch(rules -> !rules.maxAges().isEmpty());
+    public void pauseExpiry(boolean evenWithoutRetentions) {
+        expiryIsPaused = evenWithoutRetentions || hasRetentions();
+    }
+
+    public boolean hasRetentions() {
+        return all().stream().anyMatch(rules -> !rules.maxAges().isEmpty());
     }
 
     public boolean isExpiryPaused() {

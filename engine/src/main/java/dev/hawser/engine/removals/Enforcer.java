@@ -72,7 +72,7 @@ public final class Enforcer {
         if (loop.directory.level() < Build.FOURTH_LEVEL) {
             return;
         }
-        if (loop.directory.rules().isExpiryPaused()) {
+        if (loop.directory.rules().isExpiryPaused() && loop.directory.rules().hasRetentions()) {
             loop.alarm(RuleBook.PAUSED);
         } else {
             loop.mended(RuleBook.PAUSED);

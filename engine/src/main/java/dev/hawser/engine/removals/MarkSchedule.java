@@ -8,6 +8,7 @@ import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.protocol.log.TimeMarks;
 import dev.hawser.storage.DamagedException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ final class MarkSchedule {
     private long leadMillis = SHORTEST_MILLIS;
     /** The index of the newest mark when one was last due. */
     private long triedAfter = -1;
+    /** The wall clock less the monotonic one at that time. It changes when the clock is set. */
+    private long clockOffset;
     private Search searched = new Search(0, false);
     private boolean searching;
     private long term;
@@ -61,12 +64,33 @@ final class MarkSchedule {
                 ? TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt)
                 : nowMillis - times.newest().timeMillis();
         boolean isFirstWanted = times.marks().isEmpty() && intervalMillis < LONGEST_MILLIS;
-        if ((sinceMillis < intervalMillis && !isFirstWanted) || !hasEventsAfter(shard, times.newest().through())) {
+        boolean isDue = (sinceMillis >= intervalMillis || isFirstWanted)
+                && hasEventsAfter(shard, times.newest().through());
+        if (!isDue && !wereClocksFast(times, nowMillis)) {
             return null;
         }
-        leadMillis = triedAfter == times.lastIndex() ? Math.min(2 * leadMillis, MOST_LEAD_MILLIS) : SHORTEST_MILLIS;
+        long offset = nowMillis - TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt);
+        boolean failedByThisClock = triedAfter == times.lastIndex() && Math.abs(offset - clockOffset) < SHORTEST_MILLIS;
+        leadMillis = failedByThisClock ? Math.min(2 * leadMillis, MOST_LEAD_MILLIS) : SHORTEST_MILLIS;
         triedAfter = times.lastIndex();
+        clockOffset = offset;
         return new TimeMark(shard.committed(), nowMillis + leadMillis);
+    }
+
+    /**
+     * Whether the newest marks lie in the future because the clocks were fast for a while. A new mark then replaces them. If the clocks
+     * are slow now instead, that would age events too soon. So the directory's first and last orders must lie in the past, and the fast spell
+     * must fit in the time since the last true mark.
+     */
+    private boolean wereClocksFast(TimeMarks times, long nowMillis) {
+        long horizon = nowMillis + Objections.LATEST_MARK_MILLIS;
+        if (times.newest().timeMillis() <= horizon || loop.directory.audit().getFirst().timeMillis() > horizon
+                || loop.directory.audit().getLast().timeMillis() > horizon) {
+            return false;
+        }
+        long[] all = times.marks().stream().mapToLong(TimeMark::timeMillis).toArray();
+        int past = (int) Arrays.stream(all).filter(time -> time <= horizon).count();
+        return past == 0 || all[all.length - 1] - all[past] <= horizon - all[past - 1];
     }
 
     /** Otherwise marks, the expiries that they cause and the archiving of both would keep an idle shard busy for ever. */

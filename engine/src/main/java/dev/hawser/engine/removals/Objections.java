@@ -29,7 +29,7 @@ final class Objections {
     private static final Reply.Failure OTHER_TIME = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "the caller's clock is over " + EraseOrder.VALID_MINUTES + " minutes from this node's");
     /** A mark that is too late keeps events too long. One that is too early is never approved. */
-    private static final long LATEST_MARK_MILLIS = TimeUnit.MINUTES.toMillis(10);
+    static final long LATEST_MARK_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
     private final Directory directory;
     private final HostedShard shard;

@@ -4,8 +4,10 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.removals.Approvals;
+import dev.hawser.engine.removals.RemovalFlushes;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Payer;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes requests to erase a stream through its shard's leader, one at a time for each stream. On the loop. */
@@ -29,14 +32,18 @@ final class Erasures {
     private static final Reply.Failure TOO_MANY = Reply.Failure.burst("the tenant has too many erasures under way");
     private static final Reply.Failure UNKNOWN = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
             "the leader lost its majority or its place before the erasure was confirmed; retry it");
+    private static final Reply.Failure UNARCHIVED = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+            "the stream is erased, but the archive does not have that yet, so a restore would undo it; retry it");
 
     private final ShardSet shards;
     private final Loop loop;
     private final Approvals approvals;
+    private final RemovalFlushes archived;
     /** By tenant and stream's key: those who wait behind the erasure that is under way. */
     private final Map<Id128, Map<Id128, List<Erasure>>> underWay = new HashMap<>();
 
-    Erasures(ShardSet shards, Approvals approvals) {
+    Erasures(ShardSet shards, Approvals approvals, RemovalFlushes archived) {
+        this.archived = archived;
         this.shards = shards;
         this.approvals = approvals;
         loop = shards.loop;
@@ -97,26 +104,30 @@ final class Erasures {
             } else {
                 underWay.computeIfAbsent(tenantId, _ -> new HashMap<>()).put(streamKey, new ArrayList<>());
                 term = shard.replica.term();
-                lookUp();
+                lookUp(history -> {
+                    Store.Head head = history.head(shard.id, streamKey);
+                    Store.Slot removal = head.version() == Removal.ERASED_VERSION
+                            ? history.slot(shard.id, head.index())
+                            : null;
+                    return () -> decide(head.version(), removal);
+                }, this::end);
             }
         }
 
-        private void lookUp() {
+        /** Reads away from the loop, and then takes the step that the reading returns. */
+        private void lookUp(Function<History, Runnable> read, Consumer<Reply> failed) {
             // A read of the archive that is overdue is refused, and may still come back.
             CompletableFuture<Runnable> next = new CompletableFuture<>();
             var _ = next.thenAccept(loop::post);
-            Pending lookup = new Pending(loop, admitted.permit(), answer -> next.complete(() -> end(answer))) {
+            Pending lookup = new Pending(loop, admitted.permit(),
+                    answer -> next.complete(() -> failed.accept(answer))) {
                 @Override
                 Payer payer() {
                     return admitted.payer();
                 }
             };
             loop.platform.offloadLookup(() -> Pages.serve(shard, shards, lookup, history -> {
-                Store.Head head = history.head(shard.id, streamKey);
-                Store.Slot removal = head.version() == Removal.ERASED_VERSION
-                        ? history.slot(shard.id, head.index())
-                        : null;
-                next.complete(() -> decide(head.version(), removal));
+                next.complete(read.apply(history));
                 return null;
             }));
         }
@@ -124,10 +135,10 @@ final class Erasures {
         private void decide(long version, Store.@Nullable Slot removal) {
             if (!shard.isAnswering() || !shard.row.leadsIn(term)) {
                 end(shard.refusal());
+            } else if (removal != null) {
+                confirm(removal.position(), false, true);
             } else if (version == Removal.ERASED_VERSION) {
-                end(removal == null
-                        ? shard.refusal()
-                        : new Reply.Erased(proposer.token(removal.position(), tenantId), false, true));
+                end(shard.refusal());
             } else {
                 approvals.propose(shard,
                         Removal.ofStream(tenantId, request.tenant(), request.stream(),
@@ -139,16 +150,36 @@ final class Erasures {
         private void awaitCommit(LogPosition position, boolean hadEvents) {
             proposer.erasing(streamKey, position.index());
             shard.awaitCommit(position.index(), loop.now() + loop.timeouts.request(), () -> {
-                boolean stands = !shard.isDropped() && shard.replica.log().holds(position);
-                if (stands) {
-                    proposer.erased(position.index());
+                if (shard.isDropped() || !shard.replica.log().holds(position)) {
+                    end(UNKNOWN);
+                    return;
                 }
-                end(stands ? new Reply.Erased(proposer.token(position, tenantId), hadEvents, false) : UNKNOWN);
+                proposer.erased(position.index());
+                if (hadEvents) {
+                    confirm(position, true, false);
+                } else {
+                    // Appends went on while it was being approved.
+                    lookUp(history -> {
+                        boolean hasFirst = history.findVersion(shard.id, streamKey, 1) > 0;
+                        return () -> confirm(position, hasFirst, false);
+                    }, _ -> end(UNKNOWN));
+                }
             }, () -> end(UNKNOWN));
+        }
+
+        /** Nobody is told of an erasure that a restore would undo. */
+        private void confirm(LogPosition position, boolean hadEvents, boolean duplicate) {
+            Reply erased = new Reply.Erased(proposer.token(position, tenantId), hadEvents, duplicate);
+            makeWay();
+            archived.await(shard, position.index(), () -> reply.accept(erased), () -> reply.accept(UNARCHIVED));
         }
 
         private void end(Reply answer) {
             reply.accept(answer);
+            makeWay();
+        }
+
+        private void makeWay() {
             Map<Id128, List<Erasure>> ofTenant = Objects.requireNonNull(underWay.get(tenantId));
             Objects.requireNonNull(ofTenant.remove(streamKey)).forEach(next -> loop.later(next::begin));
             if (ofTenant.isEmpty()) {

@@ -12,6 +12,7 @@ import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.removals.Approvals;
+import dev.hawser.engine.removals.RemovalFlushes;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.replicas.ShardsView;
@@ -67,7 +68,7 @@ public final class RequestHandler {
     private volatile boolean diskStuck;
 
     public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness, DirectoryReads directoryReads,
-            LostTokens lostTokens, Approvals approvals) {
+            LostTokens lostTokens, Approvals approvals, RemovalFlushes archived) {
         this.lostTokens = lostTokens;
         this.loop = loop;
         this.shards = shards;
@@ -76,7 +77,7 @@ public final class RequestHandler {
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
         feeds = new FeedReads(shards, reads, lostTokens);
-        erasures = new Erasures(shards, approvals);
+        erasures = new Erasures(shards, approvals, archived);
         admission = new Admission(shards.fairQueue, loop.now());
     }
 

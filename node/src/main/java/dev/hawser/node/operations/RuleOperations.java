@@ -31,7 +31,8 @@ final class RuleOperations {
     private Reply ordered(byte[] request) {
         Tenant tenant = WireReader.whole(request, this::readTenant);
         WireWriter out = new WireWriter();
-        new RuleCalls.Ordered(tenant.shards(), engine.directory().rules().of(tenant.name())).write(out);
+        new RuleCalls.Ordered(tenant.shards(), engine.directory().rules().of(tenant.name()),
+                engine.directory().rules().isExpiryPaused()).write(out);
         return new Reply.Result(out.toBytes());
     }
 

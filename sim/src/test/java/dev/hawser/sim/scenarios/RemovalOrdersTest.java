@@ -18,6 +18,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
@@ -25,6 +26,7 @@ import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
@@ -128,10 +130,14 @@ class RemovalOrdersTest {
         });
     }
 
-    @Test
-    void aRecoveryOfTheDirectoryPausesExpiryUntilItIsResumed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecoveryOfTheDirectoryPausesExpiryUntilItIsResumed(boolean retentionIsKept) {
         Removing.play((s, r) -> {
-            assertNull(r.order(new Change.SetRetention(TENANT, "", 4)));
+            Change retention = new Change.SetRetention(TENANT, "", 4);
+            if (retentionIsKept) {
+                assertNull(r.order(retention));
+            }
             s.run(SECOND);
             s.nodes.forEach(Machine::kill);
             s.run(10 * SECOND);
@@ -143,6 +149,9 @@ class RemovalOrdersTest {
             s.run(5 * SECOND);
             s.acceptLoss(Shards.DIRECTORY);
             s.recover();
+            if (!retentionIsKept) {
+                assertNull(r.order(retention));
+            }
             s.run(20 * SECOND);
             assertEquals(List.of(), r.committed(Removal.class));
             assertTrue(s.report(s.a).alarms().contains(RuleBook.PAUSED));
@@ -187,6 +196,66 @@ class RemovalOrdersTest {
                 s.commit();
                 s.run(SECOND);
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksThatWereOnceFastDoNotStopExpiry(boolean onlyTheLeaders) {
+        Removing.play((s, r) -> {
+            List<Machine> wrong = onlyTheLeaders ? List.of(s.a) : s.world.machines();
+            wrong.forEach(machine -> machine.setClockError(YEAR_MILLIS));
+            assertNull(r.order(new Change.SetRetention(TENANT, "other", 5)));
+            s.run(60 * SECOND);
+            assertEquals(onlyTheLeaders,
+                    r.committed(TimeMark.class).stream().allMatch(mark -> mark.timeMillis() < s.world.trueMillis()));
+            wrong.forEach(machine -> machine.setClockError(0));
+            r.missetLeadersClock(0);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 5)));
+            s.commit();
+            long written = s.committed(s.a);
+            s.within(20 * SECOND, "the event expires", () -> r.committed(Removal.class).stream()
+                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written));
+        });
+    }
+
+    @Test
+    void clocksThatAreAllSlowForAWhileAgeNothing() {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
+            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
+            byte[] dated = s.operator
+                    .sign(new SignedCommand(HOLD, "", s.world.trueMillis(), List.of(new Change.Remark("dated"))));
+            s.world.network.running().forEach(boot -> {
+                var _ = boot.engine().submit(dated);
+            });
+            s.run(SECOND);
+            s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
+            s.run(30 * SECOND);
+            s.world.machines().forEach(machine -> machine.setClockError(0));
+            s.never(30 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+        });
+    }
+
+    @Test
+    void anErasureCountsTheEventsThatCameWhileItWasApproved() {
+        Removing.play((s, r) -> {
+            Stage.Dam approvals = s.dam(Message.Approval.class, s.a);
+            Call erasure = s.send(s.a, r.signed(r.eraser, "new"));
+            s.until("it is approved", () -> !approvals.held.isEmpty());
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a,
+                    new Request.Append(s.key, TENANT, "new", Request.Append.ANY_VERSION, s.newAppend().events())));
+            approvals.release();
+            assertTrue(assertInstanceOf(Reply.Erased.class, s.await(erasure)).hadEvents());
+        });
+    }
+
+    @Test
+    void anErasureIsArchivedBeforeItIsAcknowledged() {
+        Removing.play((s, r) -> {
+            r.erase(STREAM);
+            ArchiveCertificate archived = s.replica(s.a).log().archived();
+            assertTrue(archived != null && archived.through() >= s.a.boot().store().rulings(0).lastRemoval());
         });
     }
 
