@@ -148,8 +148,12 @@ public final class Purger {
                             && boot.store().trims().goneThrough(shard) < through)
                     .toList();
             if (left.isEmpty()) {
-                ShardPurge purge = new ShardPurge(objects, store);
-                archive(Archiver.Depth.VOLUME, newest -> end(purge.run(newest, (_, _) -> true, false).damage()));
+                try {
+                    ShardPurge purge = new ShardPurge(objects, store);
+                    archive(Archiver.Depth.VOLUME, newest -> end(purge.run(newest, (_, _) -> true, false).damage()));
+                } catch (StoreException failure) {
+                    end(failure.getMessage());
+                }
             } else if (world.scheduler.now() > deadline) {
                 end(left + " are not wiped through " + through);
             } else {
