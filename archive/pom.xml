@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-protocol</artifactId>
+      <artifactId>hawser-directory</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

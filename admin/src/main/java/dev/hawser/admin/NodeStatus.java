@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.Shards;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param backfilling whether it has yet to find some of the directory's history from before its base
  * @param formerReplicas what it still keeps of shards that have moved away
  * @param traffic null if its release does not say
+ * @param awaitingArchive the shards for which it has restarted, and waits for an answer from the archive's store
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
@@ -34,7 +36,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
         long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
         List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic, NodeHistories histories,
-        List<PositionLag> lags, KeptLogs kept) {
+        List<PositionLag> lags, KeptLogs kept, List<Integer> awaitingArchive) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -59,7 +61,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         }
         out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
                 .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write);
-        return kept.write(histories.write(out).list(lags, PositionLag::write)).toBytes();
+        return kept.write(histories.write(out).list(lags, PositionLag::write)).list(awaitingArchive, Shards::write)
+                .toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -73,7 +76,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.hasMore() ? in.optional(NodeTraffic::read) : null,
                 in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE,
                 in.hasMore() ? in.list(MANY, PositionLag::read) : List.of(),
-                in.hasMore() ? KeptLogs.read(in) : KeptLogs.NONE);
+                in.hasMore() ? KeptLogs.read(in) : KeptLogs.NONE,
+                in.hasMore() ? in.list(MANY, Shards::read) : List.of());
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

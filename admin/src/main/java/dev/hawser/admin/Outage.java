@@ -6,6 +6,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,10 +24,11 @@ import java.util.stream.Stream;
  * @param toName the nodes whose loss a recovery must be told to accept
  * @param dispensable the nodes for which {@code node lost} would be enough
  * @param unseen the nodes that may hold it by a move that only they know of
+ * @param awaitingArchive members that have restarted, and get no answer from the archive's store
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking, List<Integer> full, int silentLeader, List<Integer> silentFormer, Copies copies,
-        List<Integer> toName, List<Integer> dispensable, SilentNodes unseen) {
+        List<Integer> toName, List<Integer> dispensable, SilentNodes unseen, List<Integer> awaitingArchive) {
     /** What the logs of the members that answered are worth. */
     enum Copies {
         USABLE(""),
@@ -66,7 +68,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
                     List.of(), 0, silentFormer(status, shard), copies,
-                    toName(status, shard, copies), status.couldGoOnWithout(shard), status.mayHoldUnknownShards());
+                    toName(status, shard, copies), status.couldGoOnWithout(shard), status.mayHoldUnknownShards(),
+                    awaitingArchive(status, shard));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
@@ -85,6 +88,16 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     .filter(Predicate.not(worst.missing::contains)).forEach(worst.missing::add);
         }
         return worst;
+    }
+
+    /** Any of those that have restarted may have the only log that can win, though just one has yet tried to stand. */
+    private static List<Integer> awaitingArchive(ClusterStatus status, ShardStatus shard) {
+        return status.reports().values().stream().noneMatch(report -> report.awaitingArchive().contains(shard.id()))
+                ? List.of()
+                : shard.replicas().entrySet().stream()
+                        .filter(each -> each.getValue().recoveryStatus() == RecoveryStatus.UNVERIFIED
+                                || each.getValue().recoveryStatus() == RecoveryStatus.VOUCHED)
+                        .map(Map.Entry::getKey).sorted().toList();
     }
 
     private static List<Integer> silentFormer(ClusterStatus status, ShardStatus shard) {
@@ -111,7 +124,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
                 tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), Copies.USABLE,
-                List.of(), List.of(), SilentNodes.NONE);
+                List.of(), List.of(), SilentNodes.NONE, awaitingArchive(status, shard));
     }
 
     String cause() {
@@ -121,7 +134,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         if (silentLeader != 0) {
             return "led by node " + silentLeader + ", which does not answer clients";
         }
-        if (lacking == 0 && copies == Copies.USABLE) {
+        if (lacking == 0 && copies == Copies.USABLE && awaitingArchive.isEmpty()) {
             return "a majority is up, but has no leader that can commit";
         }
         List<String> causes = new ArrayList<>();
@@ -131,6 +144,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         describe(causes, "data lost on ", lostData, "");
         if (copies != Copies.USABLE) {
             causes.add(copies.cause);
+        }
+        if (!awaitingArchive.isEmpty()) {
+            causes.add("no answer from the archive, which may have more than these disks");
         }
         return String.join("; ", causes);
     }
@@ -160,6 +176,14 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         if (copies == Copies.LOST_SINCE_RESTORE) {
             return first + putBack + "With no copy left, restore the cluster from its archive again:"
                     + " a restored shard does not go on from empty disks.";
+        }
+        if (!awaitingArchive.isEmpty() && !needsRecovery()) {
+            return start
+                    + "Mend the archive's store, and writes resume by themselves: `hawser archive status` says what fails."
+                    + " Failing that, and if no disk of " + Names.nodes(awaitingArchive)
+                    + " was restored from a copy or given up in"
+                    + " a recovery, run `hawser node vouch --without-archive " + Names.arguments(awaitingArchive)
+                    + "`.";
         }
         if (endsWithAnElection()) {
             return hasArchive
@@ -198,7 +222,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     boolean needsAnOperator() {
-        return needsRecovery() || !endsWithAnElection();
+        return needsRecovery() || !endsWithAnElection() || !awaitingArchive.isEmpty();
     }
 
     boolean needsRecovery() {

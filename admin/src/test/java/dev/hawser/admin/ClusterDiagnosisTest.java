@@ -43,6 +43,7 @@ class ClusterDiagnosisTest {
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
     /** The nodes whose logs do not end at entry 1. */
     private final Map<Integer, Long> logEnds = new HashMap<>();
+    private final Set<Integer> awaitingArchive = new HashSet<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
     private final Set<Integer> stuck = new HashSet<>();
@@ -91,7 +92,8 @@ class ClusterDiagnosisTest {
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()),
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
-                    histories.getOrDefault(node.id(), NodeHistories.NONE), List.of(), KeptLogs.NONE);
+                    histories.getOrDefault(node.id(), NodeHistories.NONE), List.of(), KeptLogs.NONE,
+                    awaitingArchive.contains(node.id()) ? List.of(0) : List.of());
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -130,6 +132,19 @@ class ClusterDiagnosisTest {
         assertFalse(outage().needsRecovery());
         histories.put(5, histories.get(1));
         assertTrue(outage().needsRecovery() && advice().contains("--accept-loss 1 2 3 4 5`"), advice());
+    }
+
+    @Test
+    void aShardThatWaitsForTheStoreNamesTheWayOn() {
+        restart(RecoveryStatus.UNVERIFIED, 1, 2, 3);
+        restart(RecoveryStatus.VOUCHED, 4);
+        restart(RecoveryStatus.EMPTY, 5);
+        awaitingArchive.add(2);
+        assertTrue(outage().needsAnOperator() && outage().cause().contains("no answer from the archive"));
+        assertTrue(advice().startsWith("Mend") && advice().endsWith("`hawser node vouch --without-archive 1 2 3 4`."),
+                advice());
+        restart(RecoveryStatus.VOUCHED, 1, 2, 3);
+        assertTrue(advice().endsWith("--without-archive 1 2 3 4`."), advice());
     }
 
     @Test

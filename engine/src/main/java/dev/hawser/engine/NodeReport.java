@@ -39,10 +39,12 @@ public record NodeReport(int node, long boot, long keyRank, long directoryVersio
      * @param appended entries committed here since this node started: a measure of load
      * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does
      * @param outdated whether the shard cannot go on from its log without a recovery
+     * @param awaitsArchive whether it has restarted, and waits for an answer from the archive's store
      */
     public record ReplicaReport(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
             Configuration configuration,
-            LogPosition committed, long last, long appended, String trouble, Id128 history, boolean outdated) {}
+            LogPosition committed, long last, long appended, String trouble, Id128 history, boolean outdated,
+            boolean awaitsArchive) {}
 
     /** How many of one peer's messages were refused for one reason. */
     public record Rejected(int sender, Rejection reason, long count) {}

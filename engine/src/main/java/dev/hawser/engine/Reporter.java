@@ -51,7 +51,7 @@ record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas f
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
                 replica.incarnation().recoveryStatus(), writable, log.committedConfiguration(), log.committed(),
                 log.last().index(), shard.committed() - shard.firstCommit,
-                shard.trouble(), replica.history().id(), host.isOutdated(replica));
+                shard.trouble(), replica.history().id(), host.isOutdated(replica), host.awaitsArchive(replica));
     }
 
     private boolean isRecoveredOrJoining(HostedShard shard) {

@@ -2,6 +2,7 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;

@@ -1,10 +1,13 @@
 package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.EventBatch;
@@ -84,16 +87,20 @@ public final class EraChoice {
         Map<Catalog, @Nullable String> damage = new HashMap<>();
         for (Catalog catalog : branches.stream().map(ArchivedDirectory::catalog).distinct().toList()) {
             List<ArchivedDirectory> own = branches.stream().filter(each -> each.catalog().equals(catalog)).toList();
-            Recoveries recoveries = Recoveries.read(catalog, Shards.DIRECTORY,
-                    own.stream().map(ArchivedDirectory::history).toList(),
-                    own.stream().map(ArchivedDirectory::directory).toList());
+            Directory first = own.getFirst().directory();
+            int floor = own.stream().mapToInt(each -> each.directory().authorityFloor()).max().orElseThrow();
+            Recoveries recoveries = Recoveries.read(
+                    StoreGate.among(catalog, first, new Proofs(first), others(own.getFirst(), own)),
+                    catalog, Shards.DIRECTORY, own.stream().map(ArchivedDirectory::history).toList(),
+                    record -> record.authority() >= floor
+                            && own.stream().map(each -> new Proofs(each.directory()).check(record))
+                                    .noneMatch(Rejection.BAD_SIGNATURE::equals));
             damage.put(catalog, recoveries.damage());
-            recoveries.unproven().stream().filter(recovery -> !own.stream()
+            recoveries.all().filter(recovery -> !own.stream()
                     .allMatch(each -> Recoveries.surelyKeeps(recovery, each.history(), each.directory().position())))
-                    .forEach(recovery -> rivals.add(HistoryChoice.Branch.unproven(
+                    .forEach(recovery -> rivals.add(recoveries.branch(recovery,
                             own.stream().map(each -> each.keptBy(recovery))
-                                    .max(Comparator.comparingLong(each -> each.directory().version())).orElseThrow(),
-                            recovery)));
+                                    .max(Comparator.comparingLong(each -> each.directory().version())).orElseThrow())));
         }
         if (branches.size() + rivals.size() == 1) {
             return branches.getFirst().orDamagedBy(damage.get(branches.getFirst().catalog()));

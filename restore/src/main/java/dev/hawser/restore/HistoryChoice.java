@@ -38,11 +38,6 @@ public record HistoryChoice(@Nullable Integer era, List<String> named, @Nullable
      */
     record Branch<T>(T history, RecoveryRecord recovery, @Nullable LogPosition end, long timeMillis, String summary,
             boolean doubted, boolean live) {
-        static <T> Branch<T> unproven(T kept, RecoveryRecord recovery) {
-            return new Branch<>(kept, recovery, null, UNDATED, "a recovery that gave up all after entry "
-                    + recovery.from().index() + ", and has archived nothing since", false, false);
-        }
-
         String name() {
             return end == null ? RecoveryRecord.name(recovery.id()) : end.hash().toString().substring(0, 16);
         }

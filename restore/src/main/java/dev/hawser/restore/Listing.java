@@ -1,6 +1,7 @@
 package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;

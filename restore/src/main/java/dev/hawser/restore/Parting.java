@@ -1,6 +1,7 @@
 package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Era;

@@ -1,10 +1,9 @@
 package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.RecoveryItem;
-import dev.hawser.archive.store.StoreException;
-import dev.hawser.directory.Directory;
-import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
@@ -19,39 +18,41 @@ import org.jspecify.annotations.Nullable;
  * The recoveries of one shard that the archive has a record of, and no entry. Each may have served until the cluster was lost, or its
  * command may have ended before any node got it.
  *
+ * @param doubted those that no authority in force has signed, so that a thief may have. They are not among {@code unproven}.
  * @param damage why there may be another, or null
  */
-record Recoveries(List<RecoveryRecord> unproven, @Nullable String damage) {
-    /**
-     * @param proven the histories that the archive has entries of
-     * @param directories those whose authorities may have signed a record
-     */
-    static Recoveries read(Catalog catalog, int shard, List<RecoveryRecord> proven, List<Directory> directories) {
+record Recoveries(List<RecoveryRecord> unproven, List<RecoveryRecord> doubted, @Nullable String damage) {
+    /** {@code proven} are the histories that the archive has entries of. */
+    static Recoveries read(StoreGate gate, Catalog era, int shard, List<RecoveryRecord> proven,
+            Predicate<RecoveryRecord> isInForce) {
         List<RecoveryRecord> read = new ArrayList<>();
         Map<RecoveryItem, String> damaged = new LinkedHashMap<>();
-        for (RecoveryItem item : Fetch.patiently(() -> catalog.recoveries(shard))) {
+        for (RecoveryItem item : Fetch.patiently(() -> era.recoveries(shard))) {
             if (proven.stream().noneMatch(item::isKnownTo)) {
-                Stream.ofNullable(Fetch.unlessDamaged(() -> Fetch.patiently(() -> signed(item, catalog, directories)),
-                        problem -> damaged.put(item, problem))).forEach(read::add);
+                Stream.ofNullable(Fetch.unlessDamaged(() -> gate.recovery(item), problem -> damaged.put(item, problem)))
+                        .forEach(read::add);
             }
         }
-        damaged.keySet().removeIf(item -> read.stream().anyMatch(item::isKnownTo));
-        return new Recoveries(
-                read.stream().distinct().filter(each -> read.stream().noneMatch(later -> later.replaces(each.id())))
+        List<RecoveryRecord> believed = read.stream().filter(isInForce).toList();
+        damaged.keySet().removeIf(item -> believed.stream().anyMatch(item::isKnownTo));
+        List<RecoveryRecord> last = read.stream().distinct()
+                .filter(each -> believed.stream().noneMatch(later -> later.replaces(each.id()))).toList();
+        return new Recoveries(last.stream().filter(believed::contains).toList(),
+                last.stream().filter(each -> believed.stream().noneMatch(other -> other.id().equals(each.id())))
                         .toList(),
                 damaged.values().stream().findFirst().orElse(null));
     }
 
-    private static RecoveryRecord signed(RecoveryItem item, Catalog catalog, List<Directory> directories) {
-        RecoveryRecord record = item.read(catalog);
-        for (Directory directory : directories) {
-            VerifyingKey authority = directory.authority(record.authority());
-            if (authority != null && authority.signed(record.digest(directory.cluster()), record.signature())) {
-                return record;
-            }
-        }
-        throw StoreException.wrong(item.item().name(),
-                "no authority that the archived directory knows has signed this recovery");
+    Stream<RecoveryRecord> all() {
+        return Stream.concat(unproven.stream(), doubted.stream());
+    }
+
+    /** The side of a fork that one of these would begin. */
+    <T> HistoryChoice.Branch<T> branch(RecoveryRecord recovery, T kept) {
+        return new HistoryChoice.Branch<>(kept, recovery, null, HistoryChoice.UNDATED,
+                "a recovery that gave up all after entry "
+                        + recovery.from().index() + ", and has archived nothing since",
+                doubted.contains(recovery), false);
     }
 
     /** Whether a recovery is sure to keep an entry of an earlier history. */

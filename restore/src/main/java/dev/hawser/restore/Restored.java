@@ -2,6 +2,7 @@ package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryPacks;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.message.Delta;

@@ -1,6 +1,7 @@
 package dev.hawser.restore;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
@@ -82,16 +83,25 @@ final class ShardBranches {
 
     private End choose(List<Chain> chains, Consumer<String> notes) {
         Recoveries recoveries = certificates.recoveries(catalog, chains.stream().map(this::history).toList());
-        List<RecoveryRecord> rivals = recoveries.unproven().stream().filter(recovery -> !chains.stream()
-                .allMatch(chain -> Recoveries.surelyKeeps(recovery, history(chain), chain.tip.statement().end())))
-                .toList();
+        List<HistoryChoice.Branch<Optional<ArchiveCertificate>>> rivals = new ArrayList<>(recoveries.all()
+                .filter(recovery -> !chains.stream()
+                        .allMatch(
+                                chain -> Recoveries.surelyKeeps(recovery, history(chain), chain.tip.statement().end())))
+                .map(recovery -> recoveries.branch(recovery, lastKeptBy(recovery, chains))).toList());
+        // An honest record is from before its authority's retirement, so what keys in force have signed shows that it came to nothing.
+        if (chains.stream().anyMatch(chain -> certificates.isInForce(chain.tip))) {
+            rivals.stream().filter(HistoryChoice.Branch::doubted)
+                    .forEach(rival -> notes.accept("shard " + certificates.shard
+                            + " passes over " + rival.describe()
+                            + ", since keys in force have signed another history"));
+            rivals.removeIf(HistoryChoice.Branch::doubted);
+        }
         if (chains.size() + rivals.size() < 2) {
             return new End(chains.isEmpty() ? null : chains.getFirst().tip, false, recoveries.damage());
         }
         HistoryChoice.Chosen<Optional<ArchiveCertificate>> chosen = choice.among("shard " + certificates.shard,
                 Stream.concat(chains.stream().map(chain -> branch(chain, chains)),
-                        rivals.stream()
-                                .map(recovery -> HistoryChoice.Branch.unproven(lastKeptBy(recovery, chains), recovery)))
+                        rivals.stream())
                         .toList());
         notes.accept(chosen.note());
         return new End(chosen.history().orElse(null), chosen.hasNamesake(), recoveries.damage());

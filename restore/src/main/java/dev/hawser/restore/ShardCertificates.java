@@ -2,6 +2,8 @@ package dev.hawser.restore;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedLog;
@@ -16,10 +18,8 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
-import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's certificates and bases, and checks them against an archived directory. */
@@ -30,6 +30,7 @@ final class ShardCertificates {
     private final Directory directory;
     private final Proofs proofs;
     private final Retirements known;
+    private final StoreGate gate;
 
     ShardCertificates(int shard, ArchivedDirectory archived, Proofs proofs, Retirements known) {
         this.shard = shard;
@@ -37,6 +38,7 @@ final class ShardCertificates {
         this.proofs = proofs;
         this.known = known;
         directory = archived.directory();
+        gate = StoreGate.among(archived.catalog(), directory, proofs, archived.others());
         objects = new ShardObjects(archived.catalog().store(), directory.cluster(), shard);
     }
 
@@ -51,25 +53,18 @@ final class ShardCertificates {
      */
     @Nullable
     ArchiveCertificate read(ObjectStore.Item item) {
-        return Fetch.<@Nullable ArchiveCertificate>checked(archived.catalog(), item, bytes -> {
-            ArchiveCertificate certificate = WireReader.whole(bytes, ArchiveCertificate::read);
-            LogPosition end = certificate.statement().end();
-            WireReader.require(certificate.statement().shard() == shard && end.index() == Catalog.through(item)
-                    && Catalog.mark(bytes).equals(Catalog.mark(item)), "it is not the certificate that its name says");
-            if (proofs.check(certificate) != null) {
-                WireReader.require(
-                        archived.others().stream().anyMatch(other -> new Proofs(other).check(certificate) == null)
-                                || archived.hasGrown(),
-                        "no majority of members that the archived directory knows has signed it");
-                return null;
-            }
-            return directory.eras().loser(shard, end.term(), end.index()) == null ? certificate : null;
-        });
+        ArchiveCertificate certificate = gate.certificate(shard, item, archived::hasGrown);
+        if (certificate == null || proofs.check(certificate) != null) {
+            return null;
+        }
+        LogPosition end = certificate.statement().end();
+        return directory.eras().loser(shard, end.term(), end.index()) == null ? certificate : null;
     }
 
-    Recoveries recoveries(Catalog catalog, List<RecoveryRecord> proven) {
-        return Recoveries.read(catalog, shard, proven,
-                Stream.concat(Stream.of(directory), archived.others().stream()).toList());
+    Recoveries recoveries(Catalog era, List<RecoveryRecord> proven) {
+        return Recoveries.read(gate, era, shard, proven,
+                record -> gate.isInForce(record) && proofs.check(record) == null
+                        && record.authority() >= known.authorityFloor());
     }
 
     boolean isInForce(ArchiveCertificate certificate) {

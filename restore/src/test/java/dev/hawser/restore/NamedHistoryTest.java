@@ -114,6 +114,19 @@ class NamedHistoryTest {
     }
 
     @Test
+    void aRetiredAuthoritysRecordEmptiesNoShardAndNoDirectory() {
+        old.retireAuthority();
+        Base last = old.archive(0, givenUp, 1).getLast();
+        old.recover(0, LogPosition.origin(old.cluster, 0));
+        assertEquals(last.end(), cut(naming(HistoryChoice.NEWEST)).end());
+        assertTrue(cut(HistoryChoice.NONE).forks().getFirst().contains("signed by retired keys"));
+
+        old.recover(Shards.DIRECTORY, old.directory.position(2));
+        assertTrue(assertThrows(ForkException.class, () -> directory(naming(HistoryChoice.NEWEST))).fork()
+                .contains("signed by retired keys"));
+    }
+
+    @Test
     void theDirectoryIsChosenByTheSameRules() {
         LogPosition from = old.directory.position();
         IntStream.range(0, 3).forEach(_ -> old.order(new Change.Remark("given up")));

@@ -1,5 +1,7 @@
 package dev.hawser.restore;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
@@ -166,6 +168,17 @@ final class OldCluster {
     void retireKeys() {
         order(NODES.stream().map(node -> new Change.RetireKeys(node, KeyRank.of(0, keyEpoch + 1)))
                 .toArray(Change[]::new));
+    }
+
+    /** The nodes go on under a second authority. Recoveries are still signed by the first. */
+    void retireAuthority() {
+        SigningKey next = SigningKey.generate(random);
+        order(new Change.PublishAuthority(
+                AuthorityKey.next(cluster, authority, 1, next.publicKey(), new byte[0], new byte[0])));
+        NODES.forEach(node -> signers.put(List.of(node, keyEpoch), enrolled(next, node, KeyRank.of(1, keyEpoch))));
+        submit(new SignedCommand(Id128.random(random), "operator", 1, List.of(new Change.RetireAuthorities(1)))
+                .sign(cluster, 1, next));
+        assertEquals(1, directory.authorityFloor());
     }
 
     /** Begins an era on so many nodes, and adds it to the archive. */

@@ -3,7 +3,9 @@ package dev.hawser.archive.catalog;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -86,6 +88,15 @@ public record Catalog(ObjectStore store, long era) {
 
     private static byte[] packed(List<byte[]> deltas) {
         return new WireWriter().list(deltas, (delta, out) -> out.bytes(delta)).toBytes();
+    }
+
+    /** Throws {@link StoreException} unless the object is what its name says. A directory checks each delta as it takes it. */
+    public List<Delta> deltas(Part part, Hash cluster) {
+        return Fetch.checked(this, part.item(), bytes -> {
+            List<byte[]> encoded = WireReader.whole(bytes, in -> in.list(Integer.MAX_VALUE, WireReader::bytes));
+            WireReader.require(mark(encoded).equals(part.mark()), "it is not what its name says");
+            return encoded.stream().map(each -> WireReader.whole(each, in -> Delta.read(cluster, in))).toList();
+        });
     }
 
     /** Of the directory's object that holds these. */

@@ -3,7 +3,6 @@ package dev.hawser.archive.catalog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.quorum.RecoveryRecord;
-import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.stream.Stream;
 
@@ -19,16 +18,13 @@ public record RecoveryItem(ObjectStore.Item item, int shard, String history) {
                 .map(RecoveryRecord::name).anyMatch(history::equals);
     }
 
-    /** Throws {@link StoreException} unless it is what its name says. The signature is for the caller to check. */
-    public RecoveryRecord read(Catalog catalog) {
-        try {
-            byte[] bytes = catalog.read(item);
+    /** Throws {@link StoreException} unless it is what its name says. {@link StoreGate} checks the signature. */
+    RecoveryRecord read(Catalog catalog) {
+        return Fetch.checked(catalog, item, bytes -> {
             RecoveryRecord record = WireReader.whole(bytes, RecoveryRecord::read);
             WireReader.require(record.shard() == shard && RecoveryRecord.name(record.id()).equals(history)
                     && Catalog.mark(bytes).equals(Catalog.mark(item)), "it is not the recovery that its name says");
             return record;
-        } catch (MalformedException e) {
-            throw StoreException.wrong(item.name(), String.valueOf(e.getMessage()));
-        }
+        });
     }
 }

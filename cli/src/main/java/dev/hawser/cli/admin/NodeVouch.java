@@ -9,6 +9,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
@@ -54,7 +55,7 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--without-roster", description = "With --accept-loss: go on although the authority's roster is missing, incomplete or of another history. First stop every node that `status` does not list.")
     private boolean withoutRoster;
 
-    @Option(names = "--without-archive", description = "With --accept-loss: go on although the archive's store is down. Until `archive flush` succeeds, a restore may bring back what was given up.")
+    @Option(names = "--without-archive", description = "Go on although the archive's store is down, and so cannot show that these disks are old. With --accept-loss, a restore may bring back what was given up, until `archive flush` succeeds.")
     private boolean withoutArchive;
 
     @Option(names = "--dry-run", description = "With --accept-loss: say where each shard would go on, and change nothing.")
@@ -67,9 +68,9 @@ public final class NodeVouch extends AdminCommand {
     protected void checkUsage() {
         requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
         if (!acceptLoss
-                && (putBack || withoutArchive || dryRun || !from.isEmpty() || withoutRoster || !gone.isEmpty())) {
+                && (putBack || dryRun || !from.isEmpty() || withoutRoster || !gone.isEmpty())) {
             throw CliException.usage(
-                    "--gone, --without-roster, --put-back, --from, --without-archive and --dry-run go with --accept-loss");
+                    "--gone, --without-roster, --put-back, --from and --dry-run go with --accept-loss");
         }
         requireUsage(putBack || !oldKeys, "--old-keys goes with --put-back");
         if (nodes.isEmpty() && !putBack) {
@@ -168,6 +169,11 @@ public final class NodeVouch extends AdminCommand {
             print(new Vouched(report.node(), false, replicas),
                     "Vouched for node " + report.node() + ", for " + Names.count(replicas, "replica") + ".");
         }
+        if (withoutArchive) {
+            new RecoveryCalls(admin).goOnWithoutArchive(reports.stream()
+                    .filter(report -> report.version().newestLevel() >= Build.FIFTH_LEVEL).map(NodeStatus::node)
+                    .toList());
+        }
         // To vouch for a node whose loss has been accepted is to go on from its empty disk, without the members that are away.
         Set<Integer> emptied = nodes.stream().filter(node -> status.histories(node).lossAccepted())
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -177,7 +183,8 @@ public final class NodeVouch extends AdminCommand {
                     .run();
         }
         if (!mayServe(status.shard(Shards.DIRECTORY))
-                || !admin.record(new Change.Remark("vouch for " + Names.nodes(new TreeSet<>(nodes))))) {
+                || !admin.record(new Change.Remark("vouch for " + Names.nodes(new TreeSet<>(nodes))
+                        + (withoutArchive ? " without the archive" : "")))) {
             noteUnlisted();
         }
     }

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.NodeStatus;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 final class RecoveryArchive {
     /** A node gives up a call to the store after 30 s, and then says why. */
     private static final Duration PATIENCE = Duration.ofSeconds(40);
+    private static final Duration PROMPTLY = Duration.ofSeconds(5);
     /** One node may have lost its mount or its credentials together with its disk. */
     private static final int MOST_NODES_TRIED = 3;
 
@@ -51,12 +53,20 @@ final class RecoveryArchive {
         return Objects.equals(first.location(), second.location()) && first.era() == second.era();
     }
 
-    /** By shard, for those that have any. Their signatures are unchecked. Throws {@link CliException} if the store fails. */
+    /** By shard, for those that have any. An authority in force has signed each. Throws {@link CliException} if the store fails. */
     Map<Integer, List<RecoveryRecord>> known(List<Integer> shards) {
         return inBatches(AdminClient.ARCHIVED_RECOVERIES, shards, Shards::write).stream()
                 .flatMap(reply -> WireReader.leading(reply, in -> in.list(Integer.MAX_VALUE, RecoveryRecord::read))
                         .stream())
                 .collect(Collectors.groupingBy(RecoveryRecord::shard));
+    }
+
+    /** Whether the store answers promptly. One that only refuses writes can still show what a recovery must not do. */
+    boolean answers() {
+        byte[] none = new WireWriter().list(List.<Integer>of(), Shards::write).toBytes();
+        return !Admin.await(Answers.of(nodes,
+                node -> client.withTimeout(PROMPTLY).callAsync(node, RecoveryArchiveOperations.ENDS, none))).given()
+                .isEmpty();
     }
 
     /** Has a node apply the orders that only the archive has. Returns why it could not, or an empty text. */

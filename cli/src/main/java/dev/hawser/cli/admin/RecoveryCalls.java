@@ -34,6 +34,10 @@ record RecoveryCalls(Admin admin) {
         var _ = fromAll(nodes, RecoveryOperations.ACCEPT_LOSS, _ -> new WireWriter(), _ -> true);
     }
 
+    void goOnWithoutArchive(Collection<Integer> nodes) {
+        var _ = fromAll(nodes, RecoveryOperations.WITHOUT_ARCHIVE, _ -> new WireWriter(), _ -> true);
+    }
+
     Map<Integer, DirectoryCopy> directoryCopies(Collection<Integer> nodes) {
         return fromAll(nodes, RecoveryOperations.DIRECTORY_COPY, _ -> new WireWriter(), DirectoryCopy::read);
     }

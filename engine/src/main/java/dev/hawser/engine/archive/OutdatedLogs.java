@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
@@ -10,6 +11,7 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.HashMap;
@@ -24,18 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a shard whose disks were all put back from going on as if nothing were lost. Its members cannot tell, but the archive can. So a
- * replica that has restarted stands for election only once it has looked there, and not at all if it lacks what it finds. On the loop.
+ * replica that has restarted stands for election only once the store has answered, and not at all if it lacks what is there. On the loop.
  * See {@code journal/histories-in-the-archive.md}.
  */
 final class OutdatedLogs {
-    /** A power cut may take the store with it, and a shard that has lost nothing must come back all the same. */
+    /** After so long with no answer, the node says that it waits for the store, and heeds an operator who lets it go on. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Others may go on, or be recovered, while a replica waits for its voters. So it asks again. */
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final String FORKED = "the archive has entries or a recovery that a running shard lacks, as after a put-back or an"
             + " interrupted recovery, so a restore could not tell which history to take. This node's log names the shard. To keep"
             + " what the cluster serves, run `hawser node vouch --accept-loss --put-back`";
 
     private static final class Search {
         final long since;
+        long answeredAt;
         boolean isRunning;
         @Nullable
         List<Sequels.Sequel> found;
@@ -55,6 +60,8 @@ final class OutdatedLogs {
     /** What each shard that this node has led was then found to lack. */
     private final Map<HostedShard, List<Sequels.Sequel>> forked = new HashMap<>();
     private long answeredAt;
+    /** The searches of one second share it, and so read the archived directory at most once. */
+    private @Nullable StoreGate gate;
 
     OutdatedLogs(ShardSet set, Proofs proofs, Publisher publisher, Lanes lanes) {
         this.set = set;
@@ -63,7 +70,7 @@ final class OutdatedLogs {
         this.publisher = publisher;
         this.lanes = lanes;
         answeredAt = loop.now();
-        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated);
+        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated, this::awaitsStore);
     }
 
     private boolean mayStand(Replica replica) {
@@ -72,12 +79,34 @@ final class OutdatedLogs {
         }
         Search search = ofRestarted.computeIfAbsent(replica, _ -> new Search(loop.now()));
         if (search.found == null && !search.isRunning) {
-            Sequels sequels = new Sequels(loop, proofs, replica);
             run(set.host.succession.rank(replica, 0) == 0 ? lanes.firstSearches : lanes.searches, replica, search,
-                    () -> sequels.find(publisher.catalog()), () -> ofRestarted.containsKey(replica) && !replica.isLed(),
+                    searchFor(replica), () -> ofRestarted.containsKey(replica) && !replica.isLed(),
                     _ -> set.timers.markDue(replica.shard()));
         }
-        return (search.found != null || isOverdue(search)) && !isOutdated(replica);
+        return (search.found != null || (isOverdue(search) && needsNoAnswer(replica))) && !isOutdated(replica);
+    }
+
+    private Supplier<@Nullable List<Sequels.Sequel>> searchFor(Replica replica) {
+        if (gate == null || !gate.catalog().equals(publisher.catalog())) {
+            gate = new StoreGate(publisher.catalog(), loop.directory, proofs, set.histories.health::failed);
+        }
+        StoreGate shared = gate;
+        Sequels sequels = new Sequels(loop, proofs, replica);
+        return () -> sequels.find(shared);
+    }
+
+    /** An operator has spoken for this log, with a vouch or by recovering from it; or the shard is being founded. */
+    private boolean needsNoAnswer(Replica replica) {
+        Incarnation own = replica.incarnation();
+        return set.host.goesOnWithoutArchive()
+                || (own.recoveryStatus() == RecoveryStatus.VOUCHED
+                        && own.incarnationId() == replica.history().incarnationId())
+                || (own.recoveryStatus() == RecoveryStatus.UNVERIFIED && replica.log().last().index() == 0);
+    }
+
+    private boolean awaitsStore(Replica replica) {
+        Search search = isRecovered(replica) || replica.isLed() ? null : ofRestarted.get(replica);
+        return search != null && search.found == null && isOverdue(search) && !needsNoAnswer(replica);
     }
 
     /** While the store gives no answer, only a data folder that is known to be a copy is taken to be behind it. */
@@ -116,6 +145,7 @@ final class OutdatedLogs {
             search.found = found;
             if (found != null) {
                 answeredAt = loop.now();
+                search.answeredAt = answeredAt;
                 then.accept(found);
             }
         });
@@ -132,8 +162,15 @@ final class OutdatedLogs {
             return shard == null || !shard.replica.equals(replica) || isRecovered(replica);
         });
         ofRestarted.keySet().forEach(replica -> set.timers.markDue(replica.shard()));
-        if (loop.platform.wasPutBack() && set.all().stream().allMatch(shard -> isRecovered(shard.replica))) {
-            loop.platform.caughtUp();
+        ofRestarted.entrySet().removeIf(each -> each.getValue().found != null
+                && loop.now() - each.getValue().answeredAt > ANSWER_NANOS && !isOutdated(each.getKey()));
+        gate = null;
+        if ((loop.platform.wasPutBack() || set.host.goesOnWithoutArchive())
+                && set.all().stream().allMatch(shard -> isRecovered(shard.replica))) {
+            set.host.goOnWithoutArchive(false);
+            if (loop.platform.wasPutBack()) {
+                loop.platform.caughtUp();
+            }
         }
         ofLeaders.keySet().removeIf(ballot -> !ballot.equals(ballotOfLeader(set.get(ballot.shard()))));
         if (publisher.isReady()) {
@@ -158,12 +195,12 @@ final class OutdatedLogs {
         }
         Search search = ofLeaders.computeIfAbsent(ballot, _ -> new Search(loop.now()));
         if (search.found == null && !search.isRunning) {
-            Sequels sequels = new Sequels(loop, proofs, shard.replica);
+            Supplier<@Nullable List<Sequels.Sequel>> find = searchFor(shard.replica);
             run(lanes.leadersSearches, shard.replica, search, () -> {
                 if (!ballot.history().equals(RecoveryRecord.NONE)) {
                     publisher.publishDirectory().put(ballot.history(), loop.platform.random());
                 }
-                return sequels.find(publisher.catalog());
+                return find.get();
             }, () -> search.equals(ofLeaders.get(ballot)), found -> reportIfForked(shard, search, found));
         }
     }

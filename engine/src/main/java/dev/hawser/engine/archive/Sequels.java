@@ -1,19 +1,18 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.archive.catalog.Catalog;
-import dev.hawser.archive.catalog.RecoveryItem;
+import dev.hawser.archive.catalog.Fetch;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
-import dev.hawser.engine.history.ArchiveHealth;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
-import dev.hawser.peer.gate.Rejection;
-import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
@@ -22,14 +21,10 @@ import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.StoredBase;
-import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * recoveries. The other side of an old fork follows nothing in this log, and so is not found. It is made on the loop, and run off it.
  */
 final class Sequels {
-    /** Of objects that are read. The next one is the first past this log, but for those of old forks. */
-    private static final int MOST_READ = 32;
+    /** A log that holds so many of them is not behind, since the later ones cover the entries that record the earlier. */
+    private static final int MOST_FOUND = 32;
 
     /** An entry that a history has committed, or with no entry, the start of that history. */
     record Sequel(Id128 history, @Nullable LogPosition entry) {}
@@ -65,87 +60,90 @@ final class Sequels {
                 : inLog;
     }
 
-    /** Throws {@link StoreException} if the store is down. What is damaged proves nothing. */
-    List<Sequel> find(Catalog catalog) {
-        List<Sequel> found = shard == Shards.DIRECTORY ? deltas(catalog) : certificates(catalog);
-        for (RecoveryItem item : catalog.recoveries(shard)) {
-            if (!item.isKnownTo(history)) {
-                unlessDamaged(() -> {
-                    RecoveryRecord record = item.read(catalog);
-                    VerifyingKey authority = directory.authority(record.authority());
-                    if (record.authority() >= directory.authorityFloor() && authority != null
-                            && authority.signed(record.digest(directory.cluster()), record.signature())) {
-                        found.add(new Sequel(record.id(), null));
-                    }
-                });
-            }
-        }
-        return found;
-    }
-
-    private List<Sequel> certificates(Catalog catalog) {
-        long through = archived == null ? 0 : archived.through();
-        Set<Hash> reached = new HashSet<>(Set.of(archived == null ? Hash.ZERO : archived.statement().base()));
+    /** Throws {@link StoreException} unless the store has answered. What fails the gate proves nothing, and hides nothing. */
+    List<Sequel> find(StoreGate gate) {
+        Catalog catalog = gate.catalog();
         ShardObjects objects = new ShardObjects(catalog.store(), directory.cluster(), shard);
-        List<Sequel> found = new ArrayList<>();
-        catalog.certificates(shard).takeWhile(item -> Catalog.through(item) > through).toList().reversed().stream()
-                .limit(MOST_READ).forEach(item -> unlessDamaged(() -> {
-                    ArchiveCertificate certificate = WireReader.whole(catalog.read(item), ArchiveCertificate::read);
-                    ArchiveStatement statement = certificate.statement();
-                    if (reached.contains(statement.previous()) && reached.add(statement.base())
-                            && isSigned(certificate)) {
-                        found.add(new Sequel(objects.base(statement.base()).history().id(), statement.end()));
-                    }
-                }));
+        requireContents(catalog, objects);
+        List<Sequel> found = new ArrayList<>(shard == Shards.DIRECTORY ? deltas(gate) : certificates(gate, objects));
+        gate.recoveries(catalog.recoveries(shard).stream().filter(item -> !item.isKnownTo(history)))
+                .forEach(record -> found.add(new Sequel(record.id(), null)));
         return found;
     }
 
     /**
-     * One key in force shows that no thief made it. A directory that was put back may not know the members of a later move, but it
-     * knows the authority that enrolled them.
+     * An empty bucket has nothing later either. So the store must show what this log knows it to have: the newest certificate, or
+     * its base, which is stored first; or failing any, at least the probe that made it an archive.
      */
-    private boolean isSigned(ArchiveCertificate certificate) {
-        Rejection rejection = proofs.check(certificate);
-        Hash digest = certificate.statement().digest(directory.cluster());
-        return (rejection == null || rejection == Rejection.UNORDERED_ROSTER)
-                && certificate.seals().stream().anyMatch(seal -> proofs.verifies(seal, digest)
-                        && !(directory.topology().hasNode(seal.node()) && proofs.isRetired(seal)));
+    private void requireContents(Catalog catalog, ShardObjects objects) {
+        if (archived == null && catalog.store().list("", "").isEmpty()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "the archive's store holds nothing of this cluster");
+        } else if (archived != null
+                && catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L) < archived.through()) {
+            var _ = objects.base(archived.statement().base());
+        }
     }
 
-    private List<Sequel> deltas(Catalog catalog) {
+    private List<Sequel> certificates(StoreGate gate, ShardObjects objects) {
+        long through = archived == null ? 0 : archived.through();
+        List<ObjectStore.Item> listed = gate.catalog().certificates(shard)
+                .takeWhile(item -> Catalog.through(item) > through).toList();
+        Map<Hash, Boolean> follow = new HashMap<>(Map.of(Hash.ZERO, false));
+        follow.put(archived == null ? Hash.ZERO : archived.statement().base(), true);
+        return gate.passing(listed.reversed().stream(), item -> gate.certificate(shard, item))
+                .<Sequel>mapMulti((certificate, found) -> {
+                    ArchiveStatement statement = certificate.statement();
+                    boolean follows = follows(statement.previous(), through, follow, objects);
+                    follow.merge(statement.base(), follows, Boolean::logicalOr);
+                    if (follows && (hasWitness(certificate) || gate.isInForce(certificate))) {
+                        // The original history replaces none, so it need not know which this is.
+                        found.accept(new Sequel(history.equals(RecoveryRecord.NONE)
+                                ? history.id()
+                                : objects.base(statement.base()).history().id(), statement.end()));
+                    }
+                }).filter(sequel -> !history.replaces(sequel.history())).distinct().limit(MOST_FOUND).toList();
+    }
+
+    /** Whether a base is this log's newest, or comes after it. Where certificates are lost, the bases link to each other. */
+    private static boolean follows(Hash digest, long through, Map<Hash, Boolean> known, ShardObjects objects) {
+        Hash next = digest;
+        while (!known.containsKey(next)) {
+            Hash wanted = next;
+            Base base = Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(wanted)), _ -> {});
+            if (base == null || base.end().index() <= through) {
+                return false;
+            }
+            next = base.previous();
+        }
+        return known.get(next);
+    }
+
+    /** Keys may have been retired just after they sealed it. One member's key in force shows that no thief made it. */
+    private boolean hasWitness(ArchiveCertificate certificate) {
+        return proofs.check(certificate) == null
+                && certificate.seals().stream()
+                        .anyMatch(seal -> directory.hosts(shard, seal.node()) && !proofs.isRetired(seal));
+    }
+
+    private List<Sequel> deltas(StoreGate gate) {
         LogPosition own = directory.version() > committed.index() ? directory.position() : committed;
         Map<Hash, Id128> reached = new HashMap<>(Map.of(own.hash(), historyOfCommit));
-        List<Sequel> found = new ArrayList<>();
-        catalog.directoryAfter(own.index()).limit(MOST_READ).forEach(part -> unlessDamaged(() -> {
-            for (byte[] encoded : WireReader.whole(catalog.read(part.item()),
-                    in -> in.list(Integer.MAX_VALUE, WireReader::bytes))) {
-                Delta delta = WireReader.whole(encoded, in -> Delta.read(directory.cluster(), in));
-                for (Entry entry : delta.entries()) {
-                    Id128 before = reached.get(entry.header().previous());
-                    if (before != null) {
-                        reached.put(entry.hash(),
-                                entry.body() instanceof ControlEntry control ? control.history().id() : before);
+        Catalog catalog = gate.catalog();
+        return gate.passing(catalog.directoryAfter(own.index()), part -> catalog.deltas(part, directory.cluster()))
+                .flatMap(List::stream).<Sequel>mapMulti((delta, found) -> {
+                    for (Entry entry : delta.entries()) {
+                        Id128 before = reached.get(entry.header().previous());
+                        if (before != null) {
+                            reached.put(entry.hash(),
+                                    entry.body() instanceof ControlEntry control ? control.history().id() : before);
+                        }
                     }
-                }
-                LogPosition end = delta.checkpoint().body().position();
-                Id128 ofEnd = reached.get(end.hash());
-                if (ofEnd != null && proofs.check(delta.checkpoint()) == null) {
-                    found.add(new Sequel(ofEnd, end));
-                }
-            }
-        }));
-        return found;
-    }
-
-    private static void unlessDamaged(Runnable read) {
-        try {
-            read.run();
-        } catch (MalformedException _) {
-            // The scrub and `archive verify` report it.
-        } catch (StoreException failure) {
-            if (ArchiveHealth.isOutage(failure)) {
-                throw failure;
-            }
-        }
+                    LogPosition end = delta.checkpoint().body().position();
+                    Id128 ofEnd = reached.get(end.hash());
+                    if (ofEnd != null && proofs.check(delta.checkpoint()) == null) {
+                        found.accept(new Sequel(ofEnd, end));
+                    }
+                }).filter(sequel -> !history.replaces(sequel.history())).distinct().limit(MOST_FOUND).toList();
     }
 }

@@ -51,6 +51,12 @@ public final class RecoverySteps {
         lossAccepted = true;
     }
 
+    /** Lets replicas that have restarted stand while the archive's store gives no answer, until the node has caught up. */
+    public void goOnWithoutArchive() {
+        shards.host.goOnWithoutArchive(true);
+        loop.platform.log("an operator lets this node's shards go on without an answer from the archive");
+    }
+
     public boolean isLossAccepted() {
         return lossAccepted;
     }

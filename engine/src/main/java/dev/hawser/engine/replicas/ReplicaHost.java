@@ -81,6 +81,8 @@ public final class ReplicaHost implements Host, Peers {
     private Consumer<Backlog> baseOffers = _ -> {};
     private IntPredicate leaversMayGo = _ -> false;
     private Predicate<Replica> archiveAllows = _ -> true;
+    private boolean withoutArchive;
+    private Predicate<Replica> awaitingArchive = _ -> false;
     private Predicate<Replica> behindArchive = _ -> false;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
@@ -261,9 +263,25 @@ public final class ReplicaHost implements Host, Peers {
         return archiveAllows.test(replica);
     }
 
-    public void compareWithArchiveBy(Predicate<Replica> mayStand, Predicate<Replica> isOutdated) {
+    public void compareWithArchiveBy(Predicate<Replica> mayStand, Predicate<Replica> isOutdated,
+            Predicate<Replica> awaitsStore) {
         archiveAllows = mayStand;
         behindArchive = isOutdated;
+        awaitingArchive = awaitsStore;
+    }
+
+    /** Whether this replica has restarted, and does not stand because the archive's store gives no answer. */
+    public boolean awaitsArchive(Replica replica) {
+        return awaitingArchive.test(replica);
+    }
+
+    /** An operator's word that this disk lacks nothing that the archive has. */
+    public void goOnWithoutArchive(boolean allowed) {
+        withoutArchive = allowed;
+    }
+
+    public boolean goesOnWithoutArchive() {
+        return withoutArchive;
     }
 
     /** Whether a shard cannot go on from this replica's log without a recovery. */

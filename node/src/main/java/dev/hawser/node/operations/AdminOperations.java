@@ -226,7 +226,9 @@ public final class AdminOperations {
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
                 report.copiedPerSecond(), node.archive().describe(archive), report.backfilling(),
                 report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent(),
-                histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()), archive.kept());
+                histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()), archive.kept(),
+                report.replicas().stream().filter(NodeReport.ReplicaReport::awaitsArchive)
+                        .map(NodeReport.ReplicaReport::shard).toList());
     }
 
     private static NodeHistories histories(NodeReport report) {

@@ -4,13 +4,14 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
-import dev.hawser.archive.catalog.RecoveryItem;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
-import dev.hawser.engine.history.ArchiveHealth;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.ForkException;
@@ -21,10 +22,10 @@ import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Reads and writes the archive's recovery records for the command, whose machine may have no way to the store. */
 public final class RecoveryArchiveOperations {
@@ -42,15 +43,24 @@ public final class RecoveryArchiveOperations {
     static void register(Engine engine, Operations operations) {
         RecoveryArchiveOperations archive = new RecoveryArchiveOperations(engine);
         operations.registerForAuthority(AdminClient.ARCHIVED_RECOVERIES,
-                (_, call) -> archive.withCatalog(catalog -> read(catalog, items(call, Shards::read))));
+                (_, call) -> archive.withCatalog(catalog -> read(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
         operations.registerForAuthority(ORDERS, (_, _) -> archive.withCatalog(archive::takeOrders));
         operations.registerForAuthority(PURGES, (_, call) -> archive
                 .withCatalog(catalog -> indexes(items(call, Shards::read), shard -> archive.purgeEnd(catalog, shard))));
         operations.registerForAuthority(ENDS,
-                (_, call) -> archive.withCatalog(catalog -> indexes(items(call, Shards::read),
-                        shard -> catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L))));
+                (_, call) -> archive.withCatalog(catalog -> ends(archive.gate(catalog), items(call, Shards::read))));
+    }
+
+    private StoreGate gate(Catalog catalog) {
+        return new StoreGate(catalog, engine.directory(), new Proofs(engine.directory()),
+                engine.histories().health::failed);
+    }
+
+    private static byte[] ends(StoreGate gate, List<Integer> shards) {
+        return indexes(shards,
+                shard -> gate.certificates(shard).findFirst().map(ArchiveCertificate::through).orElse(0L));
     }
 
     /** Brings this node's copy of the directory as far as the archive's. Returns why it could not, or an empty text. */
@@ -98,22 +108,11 @@ public final class RecoveryArchiveOperations {
         }
     }
 
-    private static byte[] read(Catalog catalog, List<Integer> shards) {
-        return new WireWriter().list(catalog.recoveries().stream().filter(item -> shards.contains(item.shard()))
-                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, item -> unlessDamaged(item, catalog)))
-                .flatMap(Optional::stream).distinct().toList(), RecoveryRecord::write).toBytes();
-    }
-
-    /** Damage to an old record must not stand in the way of a recovery. A restore reports it. */
-    private static Optional<RecoveryRecord> unlessDamaged(RecoveryItem item, Catalog catalog) {
-        try {
-            return Optional.of(item.read(catalog));
-        } catch (StoreException failure) {
-            if (ArchiveHealth.isOutage(failure)) {
-                throw failure;
-            }
-            return Optional.empty();
-        }
+    /** A record that is damaged or forged must neither stand in the way of a recovery, nor get into it. */
+    private static byte[] read(StoreGate gate, List<Integer> shards) {
+        return new WireWriter().list(gate.catalog().recoveries().stream().filter(item -> shards.contains(item.shard()))
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, item -> gate.recoveries(Stream.of(item))))
+                .flatMap(List::stream).distinct().toList(), RecoveryRecord::write).toBytes();
     }
 
     private static byte[] put(Catalog catalog, List<RecoveryRecord> records) {

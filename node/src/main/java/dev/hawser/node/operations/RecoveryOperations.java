@@ -23,6 +23,7 @@ public final class RecoveryOperations {
     public static final String DIRECTORY_LACKS = "recovery-directory-lacks";
     public static final String NODE_ORDERS = "recovery-node-orders";
     public static final String ACCEPT_LOSS = "recovery-accept-loss";
+    public static final String WITHOUT_ARCHIVE = "recovery-without-archive";
     public static final String HALT = "recovery-halt";
     public static final String FOUND = "recovery-found";
 
@@ -42,6 +43,8 @@ public final class RecoveryOperations {
         operations.registerForAdmins(DIRECTORY_LACKS, (_, call) -> node.lacking(new WireReader(call.body())));
         operations.registerForAdmins(NODE_ORDERS, (_, _) -> node.nodeOrders());
         operations.registerForAuthority(ACCEPT_LOSS, (_, _) -> node.step((recoveries, _) -> recoveries.acceptLoss()));
+        operations.registerForAuthority(WITHOUT_ARCHIVE,
+                (_, _) -> node.step((recoveries, _) -> recoveries.goOnWithoutArchive()));
         operations.registerForAuthority(HALT, (_, call) -> node.halt(new WireReader(call.body())));
         operations.registerForAuthority(FOUND, (_, call) -> node.found(new WireReader(call.body())));
     }

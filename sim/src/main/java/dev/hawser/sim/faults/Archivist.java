@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.api.Retirements;
+import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
@@ -52,6 +53,7 @@ public final class Archivist {
 
     /** The cluster must be at the second level. */
     public void setArchive() {
+        world.archive.faultless().put("probes/set", Content.of(new byte[1]));
         operator.order(SET);
     }
 

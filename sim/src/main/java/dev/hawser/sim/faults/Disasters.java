@@ -299,7 +299,7 @@ public final class Disasters {
             Salvager salvager = new Salvager(world, operator, putsBack,
                     refused ? List.of(longestCopyOf(before).node) : List.of());
             RecoveryRecord record = salvager.recover(shard, salvager.inReach(),
-                    catalog.recoveries(shard).stream().map(item -> item.read(catalog)).toList(),
+                    salvager.archived(catalog, shard),
                     signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
             if (stumbles && dice.oneIn(2)) {
                 world.scheduler.run(dice.spread(MILLI, SECOND));

@@ -219,6 +219,14 @@ public final class Operator {
                         at.engine().boot(), dice.nextLong())));
     }
 
+    /** What {@code --without-archive} adds to a vouch. */
+    public void goOnWithoutArchive(Boot boot) {
+        var _ = boot.engine().recover(steps -> {
+            steps.goOnWithoutArchive();
+            return true;
+        });
+    }
+
     private Change nextKey(int node, int authority) {
         return new Change.IssueKey(new IssuedKey(nextSigner(node, authority).keyCertificate(), List.of()));
     }

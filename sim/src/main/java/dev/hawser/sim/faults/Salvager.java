@@ -1,5 +1,7 @@
 package dev.hawser.sim.faults;
 
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
@@ -9,6 +11,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.engine.recovery.RecoverySteps;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -49,6 +52,12 @@ public final class Salvager {
     /** Returns null if the command would have refused, or a node failed it. */
     public @Nullable RecoveryRecord recover(int shard) {
         return recover(shard, inReach(), List.of(), _ -> {}, _ -> true);
+    }
+
+    /** The shard's records, as the node with the best copy of the directory gives them to the command. */
+    public List<RecoveryRecord> archived(Catalog catalog, int shard) {
+        Directory best = directory(inReach());
+        return new StoreGate(catalog, best, new Proofs(best), _ -> {}).recoveries(catalog.recoveries(shard).stream());
     }
 
     public List<Boot> inReach() {

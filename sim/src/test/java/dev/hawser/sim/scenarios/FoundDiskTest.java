@@ -111,7 +111,7 @@ class FoundDiskTest {
         // With the store up, the shard would wait for a recovery.
         s.world.archive.set(FaultyStore.Fault.DOWN, 1);
         putBacks.forEach(Runnable::run);
-        members.forEach(Machine::start);
+        members.forEach(node -> s.operator.goOnWithoutArchive(node.start()));
         IntStream.range(0, 3).forEach(_ -> s.commit());
         s.world.archive.heal();
         s.run(20 * SECOND);

@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
 import dev.hawser.restore.ForkException;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +51,62 @@ class PutBackTest {
             Runnable putBack = copy(s, storeIsUp);
             Archiving.archive(s, archivist, 20);
             s.world.archive.set(FaultyStore.Fault.DOWN, storeIsUp ? 0 : 1);
+            putBack.run();
+            goOnWithoutArchive(s);
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    private static void goOnWithoutArchive(Stage s) {
+        s.nodes.forEach(node -> s.operator.goOnWithoutArchive(node.boot()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void wholeBundlesWaitForAStoreThatIsSilentOrEmpty(boolean isEmpty) {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            Archiving.archive(s, archivist, 20);
+            s.world.archive.set(FaultyStore.Fault.DOWN, isEmpty ? 0 : 1).hide(_ -> isEmpty);
+            putBack.run();
+            assertWaits(s, 0);
+            s.nodes.forEach(node -> s.operator.vouch(node.boot()));
+            assertWaits(s, 0);
+            assertTrue(s.report(s.a).replicas().stream().allMatch(NodeReport.ReplicaReport::awaitsArchive));
+            s.world.archive.heal();
+            s.until("the store shows the loss", () -> Archiving.members(s).stream()
+                    .allMatch(node -> s.report(node).replicas().getLast().outdated()));
+            goOnWithoutArchive(s);
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void soDoesOneWhoseAuthorityHasBeenRetiredSince() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            // Otherwise the old keys may certify the rotation's own entries.
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            ForgedObjectsTest.retireAuthority(s);
+            s.world.archive.heal();
+            Archiving.archive(s, archivist, 20);
+            putBack.run();
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void neitherJunkNorALostCertificateHidesTheLaterOnes() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            Archiving.archive(s, archivist, 5);
+            String next = new Catalog(s.world.archive, 0).certificates(0).findFirst().orElseThrow().name();
+            Archiving.archive(s, archivist, 5);
+            Archiving.objects(s).remove(next);
+            IntStream.range(0, 40).forEach(copy -> Archiving.objects(s).put(next + "-" + copy, new byte[0]));
             putBack.run();
             assertWaits(s, 0);
             s.endsDown();
@@ -87,12 +146,14 @@ class PutBackTest {
     }
 
     @Test
-    void oneThatNothingShowedAtTheTimeRaisesAnAlarmOnceTheStoreIsBack() {
+    void oneThatAnOperatorLetsGoOnRaisesAnAlarmOnceTheStoreIsBack() {
         Archiving.playArchived((s, archivist) -> {
             Runnable putBack = copy(s, true);
             Archiving.archive(s, archivist, 20);
             s.world.archive.set(FaultyStore.Fault.DOWN, 1);
             putBack.run();
+            assertWaits(s, 0);
+            goOnWithoutArchive(s);
             s.commit();
             s.world.archive.heal();
             s.until("an alarm says so", () -> hasAlarm(s));
@@ -112,8 +173,11 @@ class PutBackTest {
             s.a.restoreKnownCopy(old);
             s.world.archive.set(FaultyStore.Fault.DOWN, storeIsUp ? 0 : 1);
             s.nodes.forEach(Machine::start);
+            if (!storeIsUp) {
+                assertWaits(s, 0);
+                s.world.archive.heal();
+            }
             assertEquals(42, s.commit().version());
-            s.world.archive.heal();
             s.never(15 * SECOND, "an alarm", () -> hasAlarm(s));
         });
     }

@@ -1,4 +1,4 @@
-package dev.hawser.restore;
+package dev.hawser.archive.catalog;
 
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.ObjectStore;
@@ -9,18 +9,13 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Tells an object that is damaged from a store that stumbled, since damage can cost a restore events. */
-final class Fetch {
+/** Tells an object that is damaged from a store that stumbled, since to pass one over can cost events. */
+public final class Fetch {
     private static final int TRIES = 3;
 
     private Fetch() {}
 
-    /** Whether the store answered, and the object is the trouble. */
-    private static boolean isDamage(StoreException failure) {
-        return failure.kind() == StoreException.Kind.MISSING || failure.kind() == StoreException.Kind.WRONG;
-    }
-
-    static <T extends @Nullable Object> T patiently(Supplier<T> read) {
+    public static <T extends @Nullable Object> T patiently(Supplier<T> read) {
         for (int tries = 1;; tries++) {
             try {
                 return read.get();
@@ -33,11 +28,11 @@ final class Fetch {
     }
 
     /** Null if what it reads is damaged, of which {@code damage} then hears. */
-    static <T> @Nullable T unlessDamaged(Supplier<@Nullable T> read, Consumer<String> damage) {
+    public static <T> @Nullable T unlessDamaged(Supplier<@Nullable T> read, Consumer<String> damage) {
         try {
             return read.get();
         } catch (StoreException failure) {
-            if (!isDamage(failure)) {
+            if (!failure.isDamage()) {
                 throw failure;
             }
             damage.accept(String.valueOf(failure.getMessage()));
@@ -46,7 +41,8 @@ final class Fetch {
     }
 
     /** {@code check} decodes the object, and throws {@link MalformedException} unless it holds. */
-    static <T extends @Nullable Object> T checked(Catalog catalog, ObjectStore.Item item, Function<byte[], T> check) {
+    public static <T extends @Nullable Object> T checked(Catalog catalog, ObjectStore.Item item,
+            Function<byte[], T> check) {
         return patiently(() -> {
             try {
                 return check.apply(catalog.read(item));

@@ -1,0 +1,90 @@
+package dev.hawser.sim.faults;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
+import dev.hawser.directory.Directory;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Adds objects to the archive's store, as anyone can who may write there, with keys that have no say in the shard. */
+public final class StoreForger {
+    /** Whose keys sign. */
+    public enum Thief {
+        /** Keys that nobody has enrolled. */
+        NOBODY,
+        /** The keys in force of one node that is no member. */
+        OUTSIDER,
+        /** A retired authority, and the keys that it enrols. */
+        RETIRED
+    }
+
+    private static final int UNKNOWN = 999;
+
+    private final World world;
+    private final Dice dice;
+
+    public StoreForger(World world, Dice dice) {
+        this.world = world;
+        this.dice = dice;
+    }
+
+    private Catalog catalog() {
+        return new Catalog(world.archive.faultless(), world.history.directory().eras().term());
+    }
+
+    /** A certificate of a base that goes on from the shard's newest, by its members or by those of a move that nobody ordered. */
+    public void certificate(int shard, Thief thief, boolean afterAMove) {
+        Directory directory = world.history.directory();
+        ArchiveStatement newest = new StoreGate(catalog(), directory, new Proofs(directory), _ -> {})
+                .certificates(shard)
+                .map(ArchiveCertificate::statement)
+                .filter(each -> each.end().index() <= world.history.log(shard).size())
+                .findFirst().orElse(null);
+        if (newest == null) {
+            return;
+        }
+        int generation = directory.settledGeneration(shard);
+        ArchiveStatement statement = new ArchiveStatement(shard, afterAMove ? UNKNOWN : generation, newest.base(),
+                new LogPosition(newest.end().term(), newest.end().index() + 1_000_000, newest.base()),
+                newest.previous());
+        Hash digest = statement.digest(world.cluster());
+        List<Integer> members = Objects.requireNonNull(directory.voters(shard, generation));
+        Stream<Signer> signers = switch (thief) {
+            case NOBODY -> members.stream().map(node -> {
+                SigningKey key = SigningKey.generate(dice);
+                return new Signer(world.cluster(),
+                        KeyCertificate.issue(world.cluster(), key, node, directory.keyFloor(node), key.publicKey()),
+                        key);
+            });
+            case OUTSIDER ->
+                Stream.of(world.keys.signer(UNKNOWN, KeyRank.of(directory.topology().authorities().size() - 1, 1)));
+            case RETIRED -> (afterAMove ? Stream.of(UNKNOWN) : members.stream())
+                    .map(node -> world.keys.signer(node, KeyRank.of(0, 1)));
+        };
+        catalog().put(new ArchiveCertificate(statement, signers.map(signer -> signer.seal(digest)).toList()), dice);
+    }
+
+    /** The record of a put-back that gave up the whole shard. */
+    public void recovery(int shard, Thief thief) {
+        var fork = new RecoveryRecord.Fork(Id128.random(dice), LogPosition.origin(world.cluster(), shard), 0, false);
+        RecoveryRecord record = RecoveryRecord.NONE.fork(shard, fork, List.of(), List.of(1));
+        catalog().put(thief == Thief.RETIRED
+                ? record.signed(world.cluster(), 0, world.keys.authority(0))
+                : record.signed(world.cluster(), world.history.directory().authorityFloor(), SigningKey.generate(dice)),
+                dice);
+    }
+}
