@@ -121,7 +121,8 @@ final class DirectoryStateMachine {
                 out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
                 heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {},
-                level >= Build.FIFTH_LEVEL ? latest.capture() : _ -> {}).reduce(Consumer::andThen)
+                level >= Build.FIFTH_LEVEL ? latest.capture().andThen(rules.releases.capture()) : _ -> {})
+                .reduce(Consumer::andThen)
                 .orElseThrow();
     }
 
@@ -150,6 +151,7 @@ final class DirectoryStateMachine {
         }
         if (level >= Build.FIFTH_LEVEL) {
             latest.load(in);
+            rules.releases.load(in);
         }
     }
 
@@ -327,7 +329,8 @@ final class DirectoryStateMachine {
         }
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
-        RuleBook.Edit ruled = rules.new Edit(accounted, order.actor(level));
+        RuleBook.Edit ruled = rules.new Edit(accounted, order.actor(level),
+                level >= Build.FIFTH_LEVEL ? command.timeMillis() : 0);
         LeaderZones zonesAfter = leaderZones;
         ArchiveLocation archiveAfter = archive;
         Eras erasAfter = eras;

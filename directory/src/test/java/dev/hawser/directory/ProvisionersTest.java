@@ -91,6 +91,14 @@ class ProvisionersTest {
     }
 
     @Test
+    void itsOrdersNeedADateFromTheFifthLevel() {
+        raiseTo(Build.FIFTH_LEVEL);
+        SignedCommand undated = command(signup, new Change.SetFrozen("mine", false)).datedAt(0);
+        cluster.commit(undated.sign(id, signup.key()));
+        assertEquals(Outcome.EXPIRED, directory.outcome(undated.id()).refusal());
+    }
+
+    @Test
     void itManagesItsTenantsUnderItsOwnNameAndTheLogsTime() {
         BearerKey key = newKey();
         Outcome outcome = provision(issuing(key, Access.READ, "mine"), new Change.SetQuota("mine", 9));

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
@@ -72,6 +73,16 @@ class LateCommandsTest {
         MEANWHILE.set("hold add both --prefix a");
         cluster.ok("hold add both --prefix b");
         assertEquals(2, cluster.ok("hold list both").out().lines().count());
+    }
+
+    @Test
+    void theAuditListSaysWhenAnOrderMayStillCommit(@TempDir Path dir) throws Exception {
+        try (var waiting = new OperatedCluster(dir, 3, 1, Map.of())) {
+            assertFalse(waiting.ok("audit").err().contains("may still commit"));
+            waiting.stop(1, 2, 3);
+            waiting.start(1, 2);
+            assertTrue(waiting.run("audit").err().contains("may still commit"));
+        }
     }
 
     @Test

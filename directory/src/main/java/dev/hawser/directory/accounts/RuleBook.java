@@ -33,6 +33,8 @@ public final class RuleBook {
     private static final int RULING_BYTES = 48;
     private static final long LONGEST_SECONDS = TimeUnit.DAYS.toSeconds(365_000);
 
+    public final Releases releases = new Releases();
+
     private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
     /** By shard, the most that its rulings can take in a base. For the editing thread. */
     private final Map<Integer, Long> shardBytes = new TreeMap<>();
@@ -94,11 +96,15 @@ public final class RuleBook {
         private final Map<Integer, Long> charged = new HashMap<>();
         private final Accounts.Edit accounts;
         private final String actor;
+        private final long timeMillis;
+        private final List<Releases.Release> ended = new ArrayList<>();
         private boolean paused = expiryIsPaused;
 
-        public Edit(Accounts.Edit accounts, String actor) {
+        /** @param timeMillis the order's date, or 0 if its releases are not to be remembered */
+        public Edit(Accounts.Edit accounts, String actor, long timeMillis) {
             this.accounts = accounts;
             this.actor = actor;
+            this.timeMillis = timeMillis;
         }
 
         public void apply(Change.OfRules change, boolean hasArchive) {
@@ -141,7 +147,10 @@ public final class RuleBook {
                 }
                 case Change.ReleaseHold c -> {
                     holds.stream().filter(hold -> hold.id().equals(c.id()))
-                            .forEach(hold -> charge(tenant, hold.prefix(), -1));
+                            .forEach(hold -> {
+                                charge(tenant, hold.prefix(), -1);
+                                ended.add(new Releases.Release(tenant, hold.prefix(), timeMillis));
+                            });
                     holds.removeIf(hold -> hold.id().equals(c.id()));
                     released.add(c.id());
                 }
@@ -175,6 +184,9 @@ public final class RuleBook {
         public void commit() {
             changed.values().forEach(byTenant::put);
             shardBytes.putAll(charged);
+            if (timeMillis != 0) {
+                ended.forEach(releases::add);
+            }
             expiryIsPaused = paused;
         }
     }

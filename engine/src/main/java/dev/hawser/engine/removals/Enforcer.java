@@ -18,6 +18,7 @@ import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.TimeMark;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -194,13 +195,25 @@ public final class Enforcer {
         if (unapproved != null) {
             wanted.add(unapproved);
         }
-        for (TenantRules.MaxAge maxAge : rules.maxAges()) {
+        for (TenantRules.MaxAge maxAge : inTurn(rules.maxAges(), rulings.of(tenant.id()))) {
             long through = rulings.times().committedBy(loop.platform.wallMillis() - maxAge.millis());
             if (through > 0) {
                 wanted.add(Removal.ofPrefix(tenant.id(), tenant.name(), maxAge.prefix(), through, maxAge.orderedBy()));
             }
         }
         return wanted;
+    }
+
+    /** Each mark gives every retention a new step, so the one that has waited longest goes first. */
+    private static List<TenantRules.MaxAge> inTurn(List<TenantRules.MaxAge> maxAges, List<Rulings.Standing> done) {
+        Map<String, Long> lastExpiry = new HashMap<>();
+        for (Rulings.Standing standing : done) {
+            if (standing.ruling() instanceof Removal removal) {
+                lastExpiry.put(removal.name(), standing.index());
+            }
+        }
+        return maxAges.stream().sorted(Comparator.comparing(maxAge -> lastExpiry.getOrDefault(maxAge.prefix(), 0L)))
+                .toList();
     }
 
     private void enact(HostedShard shard, @Nullable Ruling ruling, Runnable committed) {

@@ -84,6 +84,10 @@ final class Objections {
                 .orElse(rulings.stopping(removal));
         if (hold != null) {
             return Reply.Failure.of(ErrorCode.HELD, "there is a hold on the streams " + hold.prefix() + "*");
+        } else if (order != null
+                && directory.rules().releases.wasHeldSince(tenant.name(), removal.name(), order.timeMillis())) {
+            return Reply.Failure.of(ErrorCode.HELD,
+                    "by the caller's clock, this was asked before a hold on the stream ended; ask again");
         }
         return directory.archive() == null ? Reply.Failure.of(ErrorCode.BAD_REQUEST, RuleBook.NEEDS_ARCHIVE) : null;
     }

@@ -18,7 +18,6 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
@@ -224,12 +223,7 @@ class RemovalOrdersTest {
         Removing.play((s, r) -> {
             assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
             s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
-            byte[] dated = s.operator
-                    .sign(new SignedCommand(HOLD, "", s.world.trueMillis(), List.of(new Change.Remark("dated"))));
-            s.world.network.running().forEach(boot -> {
-                var _ = boot.engine().submit(dated);
-            });
-            s.run(SECOND);
+            r.orderWithDate(new Change.Remark("dated"));
             s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
             s.run(30 * SECOND);
             s.world.machines().forEach(machine -> machine.setClockError(0));
@@ -256,6 +250,34 @@ class RemovalOrdersTest {
             r.erase(STREAM);
             ArchiveCertificate archived = s.replica(s.a).log().archived();
             assertTrue(archived != null && archived.through() >= s.a.boot().store().rulings(0).lastRemoval());
+        });
+    }
+
+    @Test
+    void anErasureThatAHoldRefusedStaysRefusedAfterItsRelease() {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.PlaceHold(TENANT, HOLD, "")));
+            Request.Erase refused = r.signed(r.eraser, STREAM);
+            assertRefused(s.ask(s.a, refused), ErrorCode.HELD);
+            s.run(SECOND);
+            r.orderWithDate(new Change.ReleaseHold(TENANT, HOLD));
+            s.run(3 * SECOND);
+            assertRefused(s.ask(s.a, refused), ErrorCode.HELD);
+            assertFalse(r.erase(STREAM).duplicate());
+        });
+    }
+
+    @Test
+    void theLastOfManyRetentionsExpiresItsEventsOnABusyShard() {
+        Removing.play((s, r) -> {
+            s.operator.order(IntStream.range(0, 150)
+                    .mapToObj(number -> new Change.SetRetention(TENANT, number + "-", 1)).toList(), _ -> {});
+            for (int second = 0; r.committed(Removal.class).stream()
+                    .noneMatch(removal -> removal.name().equals("149-")); second++) {
+                assertTrue(second < 20, "it never has its turn");
+                s.commit();
+                s.run(SECOND);
+            }
         });
     }
 

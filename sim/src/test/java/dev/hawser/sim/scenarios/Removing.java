@@ -10,6 +10,8 @@ import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.sim.faults.Archivist;
@@ -57,6 +59,16 @@ final class Removing {
         s.operator.order(List.of(change), outcomes::add);
         s.until("the order is recorded", () -> !outcomes.isEmpty());
         return outcomes.getFirst().refusal();
+    }
+
+    /** The simulated operator's own orders have none. */
+    void orderWithDate(Change change) {
+        SignedCommand order = new SignedCommand(Id128.random(s.world.dice), "", s.world.trueMillis(), List.of(change));
+        s.world.network.running().forEach(boot -> {
+            var _ = boot.engine().submit(s.operator.sign(order));
+        });
+        s.until("the order is recorded", () -> s.world.history.directory().outcome(order.id()) != null);
+        s.run(SECOND);
     }
 
     /** A clock that steps forward looks like a pause, and costs A its place for a while. */
