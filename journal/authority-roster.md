@@ -2,16 +2,16 @@
 
 ## The problem
 
-A recovery of the directory [waits until the silent nodes are too few to serve a shard](bugs/lost-move-is-served-twice.md). It counted the nodes, and the size of a replica set, by a directory
+A recovery of the directory [waited until the silent nodes were too few to serve a shard](bugs/lost-move-is-served-twice.md). It counted the nodes, and the size of a replica set, by a directory
 that may have lost the orders that changed both. `CutOffNodesTest` showed one version acknowledged twice after a lost `node add`, and after a lost order that shrank a set.
 
 ## Options
 
-Evidence of such an order must be durable before the order takes effect, in a place that every recovery reads. Only the last option was built. The others were judged by reasoning.
+Evidence of such an order must be durable before the order takes effect, in a place that every recovery reads. The first and the last were built. The others were judged by reasoning.
 
 | Option | Verdict |
 |---|---|
-| Keep no evidence, and refuse while any node is silent | It covers smaller sets and misses added nodes. Every recovery with one machine out of reach pays for it. |
+| Keep no evidence, and refuse while any node is silent | It covers smaller sets and misses added nodes. Every recovery with one machine out of reach pays for it. [Added later](bugs/d7-older-roster.md), since a copy of the roster may lack a drain. |
 | Every former member stores the order first | A put-back of every folder erases it. And no node could be added while one is down, which is when one is needed. |
 | The archive stores the order first | A cluster need not have an archive, and a recovery may run while its store is down. |
 | The authority's folder stores it first | Chosen. Only the authority can give such an order, and only the authority can sign a recovery. No loss of nodes' disks touches it. It needs no new record, message or level. |
@@ -21,18 +21,16 @@ Evidence of such an order must be durable before the order takes effect, in a pl
 `Admin` signs an order only after its entries are durable in the roster. The roster only grows, so an order that is refused, or whose outcome is unknown, can only make a recovery stricter.
 
 1. Every node that was ever admitted is in the roster. So the nodes that may serve out of sight are among the directory's members and the roster's other nodes, less those that answer or are declared gone.
-2. A replica set shrinks in two ways. An order can name a smaller set, and the roster has the smallest. Or a seat is given up while a node leaves, and the roster has each departure.
-   If the recovered directory lacks a departure, or shows one unfinished, a set is taken to have one member.
-3. The recovery goes on only if the nodes of 1 are fewer than a majority of the size in 2.
+2. The recovery goes on only if there are none, since lost drains can have left a shard on any one node.
 
-Rule 2 replaces a count of the members that an unfinished drain would keep. That was too high: a member that stays can be declared absent, and its successor is a newcomer whose seat can be given up too.
+Rule 2 first allowed fewer silent nodes than a majority of the smallest set that the roster knew of.
 
 `--gone` is an option of the recovery, and not a stored `node lost`. That statement needs level 4, names only nodes that the directory has, and is forgotten in the restarts that a recovery causes.
 One that was kept in the roster would outlive the node's return.
 
 ## What has no safe rule
 
-Suppose that the orders were given from another copy of the authority's folder, and that every node in reach has lost them. The command then sees the same bytes as if they had never been given,
+Suppose that nodes were added from another copy of the authority's folder, and that every node in reach has lost them. The command then sees the same bytes as if they had never been given,
 so by [the earlier argument](bugs/lost-move-is-served-twice.md#what-the-nodes-alone-cannot-rule-out) it recovers in both runs or in neither. A secret that can be copied cannot know what its copies have signed.
 
 So the command refuses wherever it can see that the roster is not the whole record: the file is missing, cut short, or lacks a member. An older copy that has every known member cannot be told from the current one,
@@ -49,5 +47,3 @@ recovery from a disk of the history that the first gave up, `CutOffNodesTest` ha
 | Store the order's id, and look for it in the directory's audit list | Chosen for departures. The list is never cut, and every release gives it. |
 | Store the id of each recovery, and refuse a directory that lacks the last | A command that died before any node had its record could not be run again. |
 | Let a recovery mark the admissions and departures that it gives up, and refuse a directory that has one | Chosen. It also covers a node's number that has gone to another machine, which no count of numbers can. That case has no test of its own. |
-
-The cost is that a drain which was lost or refused stays in the roster even once it is ordered again. Every later recovery then needs each node's answer or `--gone`, until the roster is made afresh.

@@ -76,6 +76,7 @@ public final class AdminClient {
     public static final String FALL_BACK = "directory-fall-back";
     public static final String BUNDLE_MEMORY = "bundle-memory";
     private static final long ELECTION_MILLIS = 500;
+    private static final long TRAILING_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
     private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(20);
@@ -104,16 +105,20 @@ public final class AdminClient {
 
     /** Reports are of different moments, so a shard whose leader changed between two of them seems to have none. */
     public CompletableFuture<ClusterStatus> lookAgain(ClusterStatus first) {
-        Set<Integer> nodes = first.nodesOfLeaderlessShards();
-        if (nodes.isEmpty()) {
-            return CompletableFuture.completedFuture(first);
-        }
-        return CompletableFuture
-                .supplyAsync(() -> nodes, CompletableFuture.delayedExecutor(ELECTION_MILLIS, TimeUnit.MILLISECONDS))
-                .thenCompose(this::reports).thenApply(later -> first.withSecondLook(later.given()));
+        return askAgain(first, first.nodesOfLeaderlessShards(), ELECTION_MILLIS, first::withSecondLook);
     }
 
-    /** For polling: it asks each node once, and fetches the directory only if that has changed since {@code known}. */
+    private CompletableFuture<ClusterStatus> askAgain(ClusterStatus status, Set<Integer> nodes, long afterMillis,
+            Function<Map<Integer, NodeStatus>, ClusterStatus> amend) {
+        if (nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(status);
+        }
+        return CompletableFuture
+                .supplyAsync(() -> nodes, CompletableFuture.delayedExecutor(afterMillis, TimeUnit.MILLISECONDS))
+                .thenCompose(this::reports).thenApply(later -> amend.apply(later.given()));
+    }
+
+    /** For polling: it waits for no election, and fetches the directory only if that has changed since {@code known}. */
     public CompletableFuture<ClusterStatus> statusAfter(DirectoryView known) {
         return new DirectoryPoll(this).take(known).thenCompose(poll -> statusAt(poll.view()));
     }
@@ -121,7 +126,14 @@ public final class AdminClient {
     /** Asks the nodes that this directory names. */
     public CompletableFuture<ClusterStatus> statusAt(DirectoryView view) {
         return reports(view.topology().members().stream().map(NodeEntry::id).toList())
-                .thenApply(answers -> new ClusterStatus(view, answers.given(), answers.failed()));
+                .thenApply(answers -> new ClusterStatus(view, answers.given(), answers.failed()))
+                .thenCompose(first -> askTrailing(first, 0))
+                .thenCompose(second -> askTrailing(second, TRAILING_MILLIS));
+    }
+
+    /** No member of a busy shard is ever level, so each is given a moment to reach what the others first reported. */
+    private CompletableFuture<ClusterStatus> askTrailing(ClusterStatus status, long afterMillis) {
+        return askAgain(status, status.trailingNodes(), afterMillis, status::withProgress);
     }
 
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {

@@ -64,7 +64,7 @@ final class ClusterDiagnosis {
 
     private void nodes() {
         List<Integer> silent = nodes(node -> !isReplaced(node) && !answered(node.id())
-                && !status.state(node.id()).equals("drained") && !hasNoValidKey(node));
+                && !isVacated(node) && !hasNoValidKey(node));
         Map<Boolean, List<Integer>> byHeard = silent.stream()
                 .collect(Collectors.partitioningBy(status::isHeardByPeers));
         List<Integer> running = byHeard.getOrDefault(true, List.of());
@@ -80,13 +80,14 @@ final class ClusterDiagnosis {
             add(Level.WARNING,
                     "No answer from " + Names.nodes(down) + " (" + status.silent().get(down.getFirst()) + ").",
                     "Start " + (down.size() == 1 ? "it" : "them") + ". For a node that is gone for good, run"
-                            + " `hawser node remove " + one(down) + "`.");
+                            + " `hawser node remove " + one(down) + goneOption(down) + "`.");
         }
         about(nodes(node -> node.state() == NodeState.ABSENT && answered(node.id())), Level.WARNING,
                 "Back after it was given up as absent: %s.", "Run `hawser node restore %s`.");
-        about(nodes(node -> isReplaced(node) && !answered(node.id())), Level.WARNING,
+        List<Integer> replaced = nodes(node -> isReplaced(node) && !answered(node.id()));
+        about(replaced, Level.WARNING,
                 "Away for so long that its shards were ordered elsewhere: %s.",
-                "Start it, or run `hawser node remove %s`.");
+                "Start it, or run `hawser node remove %s" + goneOption(replaced) + "` if it is gone for good.");
         about(nodes(node -> node.state() == NodeState.ABSENT && !isReplaced(node) && !answered(node.id())),
                 Level.WARNING, "Not repaired, since any spare would crowd a zone: %s.",
                 "Start it, or run `hawser node add` in its zone and then `hawser shards rebalance`.");
@@ -99,17 +100,25 @@ final class ClusterDiagnosis {
     }
 
     private void drains() {
-        List<Integer> vacated = nodes(
-                node -> node.state() == NodeState.DRAINING && topology.hostedShards(node.id()).isEmpty());
+        List<Integer> vacated = nodes(this::isVacated);
         List<Integer> unknown = vacated.stream()
-                .filter(node -> !answered(node) && ArchiveSummary.of(status).location() != null).toList();
-        List<Integer> reading = vacated.stream().filter(node -> status.state(node).equals("draining")).toList();
+                .filter(node -> !answered(node) && !status.lastCopies(node).isEmpty()).toList();
+        List<Integer> reading = vacated.stream().filter(node -> answered(node) && status.state(node).equals("draining"))
+                .toList();
         about(unknown, Level.NOTE, "Drained and down, so it may keep the last copies outside the archive: %s.",
-                "Start it, or run `hawser node remove %s` if it is gone for good.");
+                "Start it, or run `hawser node remove %s --gone` if it is gone for good.");
         about(reading, Level.NOTE, "Draining until it has read back what only it and the archive keep: %s.",
                 "Keep it running. If that lasts, see `hawser archive status`.");
         about(vacated.stream().filter(node -> !unknown.contains(node) && !reading.contains(node)).toList(), Level.NOTE,
                 "Drained: %s.", "Run `hawser node remove %1$s`, or `hawser node restore %1$s` to use it again.");
+    }
+
+    private boolean isVacated(NodeEntry node) {
+        return node.state() == NodeState.DRAINING && topology.hostedShards(node.id()).isEmpty();
+    }
+
+    private String goneOption(List<Integer> down) {
+        return down.stream().allMatch(node -> status.lastCopies(node).isEmpty()) ? "" : " --gone";
     }
 
     /** An absent node keeps the seats that no other may take. */

@@ -4,7 +4,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.topology.Era;
-import dev.hawser.directory.topology.SilentNodes;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The directory and every node's report, gathered at about one time. */
 public final class ClusterStatus {
@@ -26,17 +27,23 @@ public final class ClusterStatus {
     private final DirectoryView directory;
     private final Map<Integer, NodeStatus> reports;
     private final Map<Integer, String> silent;
-    private final SilentNodes silentNodes;
+    /** By node and shard, what members that seemed to trail have said since all the reports were in. */
+    private final Map<Integer, Map<Integer, ReplicaStatus>> since;
     private final List<ShardStatus> shards;
     private final Map<Integer, List<Integer>> lastCopies = new ConcurrentHashMap<>();
 
     /** {@code silent} holds the reason for each node that gave no report. */
     public ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent) {
+        this(directory, reports, silent, Map.of());
+    }
+
+    private ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent,
+            Map<Integer, Map<Integer, ReplicaStatus>> since) {
+        this.since = since;
         this.directory = directory;
         this.reports = new TreeMap<>(reports);
         this.silent = new TreeMap<>(silent);
         Topology topology = directory.topology();
-        silentNodes = silent.isEmpty() ? SilentNodes.NONE : SilentNodes.of(topology, reports.keySet());
         shards = topology.shards().mapToObj(shard -> new ShardStatus(shard, topology.placement(shard), new TreeMap<>()))
                 .toList();
         enter(reports, _ -> true);
@@ -57,14 +64,39 @@ public final class ClusterStatus {
 
     /** Takes later reports for the shards that lacked only a leader. The others have been seen to serve. */
     ClusterStatus withSecondLook(Map<Integer, NodeStatus> later) {
-        ClusterStatus second = new ClusterStatus(directory, reports, silent);
+        ClusterStatus second = withProgress(later);
         second.enter(later, id -> shard(id).lacksOnlyALeader());
         return second;
     }
 
+    /** Those that count in a shard and lack some of it. They may only have been asked a moment before its leader. */
+    public Set<Integer> trailingNodes() {
+        return shards.stream().flatMap(shard -> shard.replicas().keySet().stream().filter(node -> trails(shard, node)))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private boolean trails(ShardStatus shard, int node) {
+        return shard.isRecovered(node) && Verdict.of(this, shard, node) == Verdict.LACKS
+                && shard.voters().contains(node);
+    }
+
+    /** Takes later reports as proof of what their nodes have by now. What they must have stays as it was. */
+    public ClusterStatus withProgress(Map<Integer, NodeStatus> later) {
+        Map<Integer, Map<Integer, ReplicaStatus>> all = new TreeMap<>(since);
+        later.forEach((node, report) -> all.put(node, report.replicas().stream()
+                .collect(Collectors.toMap(ReplicaStatus::shard, replica -> replica, (first, _) -> first))));
+        return new ClusterStatus(directory, reports, silent, all);
+    }
+
+    @Nullable
+    ReplicaStatus latest(ShardStatus shard, int node) {
+        Map<Integer, ReplicaStatus> later = since.get(node);
+        return later == null ? shard.replicas().get(node) : later.get(shard.id());
+    }
+
     /** The same reports, beside a later directory. */
     public ClusterStatus at(DirectoryView later) {
-        return new ClusterStatus(later, reports, silent);
+        return new ClusterStatus(later, reports, silent, since);
     }
 
     public DirectoryView directory() {
@@ -157,13 +189,30 @@ public final class ClusterStatus {
     }
 
     /** The nodes that may hold shards by moves that only they know of. There are none while the directory serves. */
-    public SilentNodes mayHoldUnknownShards() {
-        return shard(Shards.DIRECTORY).serving() ? SilentNodes.NONE : silentNodes;
+    public List<Integer> mayHoldUnknownShards() {
+        return shard(Shards.DIRECTORY).serving() ? List.of() : List.copyOf(silent.keySet());
     }
 
-    /** The silent members of a shard that has lost only a minority of its disks. A recovery must be told to go on without them. */
-    public List<Integer> couldStillSave(ShardStatus shard) {
-        return shard.hasLostAMajority() ? List.of() : shard.voters().stream().filter(silent::containsKey).toList();
+    /** The silent nodes that may have more of a shard than any that answered. A recovery must be told to go on without them. */
+    public List<Integer> mayHaveMore(ShardStatus shard) {
+        return Stream
+                .concat(shard.placement().hosts().stream().filter(silent::containsKey), silentFormer(shard).stream())
+                .sorted().toList();
+    }
+
+    /** Those of them that their peers hear. No word makes a recovery pass over these. */
+    List<Integer> runningOutOfReach(ShardStatus shard) {
+        return mayHaveMore(shard).stream().filter(node -> !isGone(node)).toList();
+    }
+
+    /** The former members that did not answer, if the shard's present ones have lost the move to them. */
+    List<Integer> silentFormer(ShardStatus shard) {
+        Placement placement = shard.placement();
+        boolean moveIsLost = shard.id() != Shards.DIRECTORY && shard.hasLostAMajority()
+                && shard.replicas().values().stream()
+                        .allMatch(replica -> replica.configuration().generation() < placement.settled());
+        return placement.generations().stream().filter(_ -> moveIsLost).flatMap(each -> each.voters().stream())
+                .filter(node -> !placement.hosts(node) && silent.containsKey(node)).distinct().sorted().toList();
     }
 
     /** One node's word is enough, since the others' disks may be empty or old, and each checks the level for itself. */
@@ -250,19 +299,36 @@ public final class ClusterStatus {
                 if (report == null) {
                     yield "down";
                 }
-                yield !report.backfilling() && report.replicas().stream().allMatch(ReplicaStatus::isRecovered)
-                        ? "up"
-                        : "catching_up";
+                yield !report.backfilling() && report.replicas().stream().allMatch(replica -> replica.isRecovered()
+                        && !(topology().hasShard(replica.shard()) && trails(shard(replica.shard()), node)))
+                                ? "up"
+                                : "catching_up";
             }
         };
     }
 
-    /** The shards that lose events if this node's disk goes, and the archive has damaged them. None if it did not answer. */
+    /** The shards that may lose events if this node's disk goes, and the archive has damaged them. */
     public List<Integer> lastCopies(int node) {
-        NodeStatus own = reports.get(node);
-        return own == null
-                ? List.of()
-                : lastCopies.computeIfAbsent(node, _ -> own.kept().lastCopies(node, topology(), this::surelyKeptBy));
+        return lastCopies.computeIfAbsent(node,
+                _ -> possiblyKeptBy(node).lastCopies(node, topology(), this::surelyKeptBy));
+    }
+
+    /** A silent node may have the whole log of any shard that it ever held, and have read none of it back. */
+    private KeptLogs possiblyKeptBy(int node) {
+        NodeStatus report = reports.get(node);
+        if (report != null) {
+            return report.kept();
+        }
+        boolean mayKeep = silent.containsKey(node) && ArchiveSummary.of(this).location() != null;
+        return KeptLogs.of(shards().stream()
+                .filter(shard -> mayKeep
+                        && shard.placement().generations().stream().anyMatch(each -> each.voters().contains(node)))
+                .map(shard -> new KeptLogs.Log(shard.id(), 0, 0, isShown(shard) ? 0 : Long.MAX_VALUE, Long.MAX_VALUE)));
+    }
+
+    /** Whether a member that stays can say how much of the shard is archived. */
+    private boolean isShown(ShardStatus shard) {
+        return shard.placement().target().stream().anyMatch(node -> Verdict.of(this, shard, node) == Verdict.HAS);
     }
 
     private KeptLogs surelyKeptBy(int node) {

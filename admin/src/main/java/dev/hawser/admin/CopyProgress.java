@@ -11,25 +11,17 @@ import java.util.stream.Stream;
  * @param seconds until the slowest leader has sent its part, at its recent pace; empty while none has a pace
  */
 public record CopyProgress(long entries, OptionalLong seconds) {
-    /** A recovered replica with less to copy may only have been asked a moment before the others. */
-    private static final long FAR_ENTRIES = 10_000;
-
     public static CopyProgress of(ClusterStatus status) {
         Map<Integer, Long> byLeader = new HashMap<>();
         for (ShardStatus shard : status.allShards()) {
             Stream.concat(shard.members().stream(), shard.placement().target().stream()).distinct()
                     .filter(status.reports()::containsKey)
-                    .forEach(node -> byLeader.merge(shard.leader(), entriesLeft(shard, node), Long::sum));
+                    .forEach(node -> byLeader.merge(shard.leader(), shard.entriesLackedBy(status.latest(shard, node)),
+                            Long::sum));
         }
         return new CopyProgress(byLeader.values().stream().mapToLong(Long::longValue).sum(),
                 byLeader.entrySet().stream().filter(each -> each.getValue() > 0 && pace(status, each.getKey()) > 0)
                         .mapToLong(each -> Math.ceilDiv(each.getValue(), pace(status, each.getKey()))).max());
-    }
-
-    static long entriesLeft(ShardStatus shard, int node) {
-        ReplicaStatus replica = shard.replicas().get(node);
-        long left = Math.max(0, shard.commit() - (replica == null ? 0 : replica.last()));
-        return shard.isRecovered(node) && left < FAR_ENTRIES ? 0 : left;
     }
 
     private static long pace(ClusterStatus status, int leader) {

@@ -1,7 +1,5 @@
 package dev.hawser.admin;
 
-import dev.hawser.directory.topology.Placement;
-import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
@@ -24,11 +22,13 @@ import java.util.stream.Stream;
  * @param toName the nodes whose loss a recovery must be told to accept
  * @param dispensable the nodes for which {@code node lost} would be enough
  * @param unseen the nodes that may hold it by a move that only they know of
+ * @param heard the nodes that did not answer and may have more of it, though their peers hear them
  * @param awaitingArchive members that have restarted, and get no answer from the archive's store
  */
 record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
         int lacking, List<Integer> full, int silentLeader, List<Integer> silentFormer, Copies copies,
-        List<Integer> toName, List<Integer> dispensable, SilentNodes unseen, List<Integer> awaitingArchive) {
+        List<Integer> toName, List<Integer> dispensable, List<Integer> unseen, List<Integer> heard,
+        List<Integer> awaitingArchive) {
     /** What the logs of the members that answered are worth. */
     enum Copies {
         USABLE(""),
@@ -67,8 +67,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
                     Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
-                    List.of(), 0, silentFormer(status, shard), copies,
+                    List.of(), 0, status.silentFormer(shard), copies,
                     toName(status, shard, copies), status.couldGoOnWithout(shard), status.mayHoldUnknownShards(),
+                    status.runningOutOfReach(shard),
                     awaitingArchive(status, shard));
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
@@ -76,7 +77,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     boolean gone = status.topology().hasNode(node) && status.topology().node(node).removed();
                     (gone ? outage.removed : outage.missing).add(node);
                 } else if (!replica.isRecovered()) {
-                    (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.lostData : outage.unverified).add(node);
+                    (shard.hasLostData(node) ? outage.lostData : outage.unverified).add(node);
                 }
             }
             // Vouched members may be a majority, and still have no log to go on from.
@@ -100,23 +101,13 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                         .map(Map.Entry::getKey).sorted().toList();
     }
 
-    private static List<Integer> silentFormer(ClusterStatus status, ShardStatus shard) {
-        Placement placement = shard.placement();
-        boolean moveIsLost = shard.id() != Shards.DIRECTORY && shard.hasLostAMajority()
-                && shard.replicas().values().stream()
-                        .allMatch(replica -> replica.configuration().generation() < placement.settled());
-        return placement.generations().stream().filter(_ -> moveIsLost).flatMap(each -> each.voters().stream())
-                .filter(node -> !placement.hosts(node) && status.silent().containsKey(node)).distinct().sorted()
-                .toList();
-    }
-
     private static List<Integer> toName(ClusterStatus status, ShardStatus shard, Copies copies) {
         boolean anyLost = shard.voters().stream().anyMatch(shard::hasLostData);
         List<Integer> useless = shard.voters().stream().filter(shard.replicas()::containsKey)
                 .filter(node -> anyLost ? shard.hasLostData(node) : copies != Copies.USABLE).toList();
         return useless.isEmpty()
                 ? useless
-                : Stream.concat(useless.stream(), status.couldStillSave(shard).stream()).sorted().toList();
+                : Stream.concat(useless.stream(), status.mayHaveMore(shard).stream()).sorted().toList();
     }
 
     private static Outage despiteAMajority(ClusterStatus status, ShardStatus shard) {
@@ -124,7 +115,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
         return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
                 tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader(), List.of(), Copies.USABLE,
-                List.of(), List.of(), SilentNodes.NONE, awaitingArchive(status, shard));
+                List.of(), List.of(), List.of(), List.of(), awaitingArchive(status, shard));
     }
 
     String cause() {
@@ -158,6 +149,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         if (silentLeader != 0) {
             return "If its peers cannot reach its client port either, another member takes over in seconds."
                     + " Otherwise check the network from here.";
+        }
+        if (!heard.isEmpty() && needsRecovery()) {
+            return "A recovery must wait: " + RecoveryAdvice.forRunning(heard) + ".";
         }
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String first = beforeARecovery(start);
@@ -208,7 +202,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
     }
 
     private String beforeARecovery(String startMembers) {
-        if (unseen.couldServeAShard()) {
+        if (!unseen.isEmpty()) {
             return "A recovery must wait, since " + RecoveryAdvice.of(unseen) + ". ";
         }
         return silentFormer.isEmpty()

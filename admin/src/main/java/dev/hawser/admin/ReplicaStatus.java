@@ -22,6 +22,11 @@ public record ReplicaStatus(int shard, int leader, long term, RecoveryStatus rec
         return recoveryStatus == RecoveryStatus.RECOVERED || recoveryStatus == RecoveryStatus.VOUCHED;
     }
 
+    /** Whether it takes its empty disk for a new shard's, as does a machine that is rebuilt from its first bundle. */
+    public boolean isBlank() {
+        return recoveryStatus == RecoveryStatus.UNVERIFIED && term == 0;
+    }
+
     /** Whether a shard could go on from its log. */
     public boolean isCopy() {
         return recoveryStatus != RecoveryStatus.EMPTY && last > 0;

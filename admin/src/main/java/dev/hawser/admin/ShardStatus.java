@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard, from the reports of the nodes that hold it.
@@ -60,8 +62,12 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
 
     /** Whether a recovered majority answered, and so did a leader whose appends can commit. */
     public boolean serving() {
+        return hasWritableLeader() && survivesWithout(Set.of());
+    }
+
+    private boolean hasWritableLeader() {
         ReplicaStatus leader = replicas.get(leader());
-        return leader != null && leader.writable() && survivesWithout(Set.of());
+        return leader != null && leader.writable();
     }
 
     /** Whether so many of its members have answered with nothing that the rest are no majority. */
@@ -71,9 +77,18 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
                 .count() < Shards.majority(voters.size());
     }
 
+    /** A blank member has lost nothing only if the shard is new, and it takes every member to show that. */
     public boolean hasLostData(int node) {
         ReplicaStatus replica = replicas.get(node);
-        return replica != null && replica.recoveryStatus() == RecoveryStatus.EMPTY;
+        return replica != null && (replica.recoveryStatus() == RecoveryStatus.EMPTY
+                || (replica.isBlank() && !replicas.keySet().containsAll(placement.current())));
+    }
+
+    /** Of those that may have been acknowledged. Without a leader to say which these are, that is any entry of any member. */
+    long entriesLackedBy(@Nullable ReplicaStatus replica) {
+        ToLongFunction<ReplicaStatus> end = hasWritableLeader() ? ReplicaStatus::commit : ReplicaStatus::last;
+        return Math.max(0, replicas.values().stream().mapToLong(end).max().orElse(0)
+                - (replica == null ? 0 : end.applyAsLong(replica)));
     }
 
     boolean lacksOnlyALeader() {

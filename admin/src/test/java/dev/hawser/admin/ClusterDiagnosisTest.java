@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
@@ -114,12 +115,45 @@ class ClusterDiagnosisTest {
     }
 
     @Test
-    void aSilentMemberMustBeNamedOnlyWhereItCouldSaveEverything() {
+    void aSilentMemberMustBeNamedHoweverManyDisksAreLost() {
         restart(RecoveryStatus.EMPTY, 1, 2);
         down.add(5);
-        assertTrue(advice().startsWith("Start node 5.") && advice().endsWith("--accept-loss 1 2 5`."), advice());
+        assertTrue(advice().contains("no answer from node 5") && advice().endsWith("--accept-loss 1 2 5`."), advice());
         restart(RecoveryStatus.EMPTY, 3);
-        assertTrue(advice().startsWith("Start node 5.") && advice().endsWith("--accept-loss 1 2 3`."), advice());
+        assertTrue(advice().contains("no answer from node 5") && advice().endsWith("--accept-loss 1 2 3 5`."),
+                advice());
+        LossConsent naming = new LossConsent(Set.of(1, 2, 3, 5), Set.of(), false);
+        assertEquals("the disks of node 5 may have more; start them, or name them too",
+                new LossConsent(Set.of(1, 2, 3), Set.of(), false).objection(status(), status().shard(0)));
+        assertNull(naming.objection(status(), status().shard(0)));
+
+        down.clear();
+        blocked.add(5);
+        assertTrue(naming.objection(status(), status().shard(0)).contains("peers hear node 5"));
+        assertFalse(advice().contains("--accept-loss"), advice());
+    }
+
+    @Test
+    void aMemberCountsOnlyOnceItHasAllThatWasCommittedAtTheFirstLook() {
+        topology = topology(3, 1);
+        logEnds.putAll(Map.of(1, 8L, 2, 8L, 3, 7L));
+        ClusterStatus first = status();
+        assertEquals(List.of(Shards.DIRECTORY, 0), first.shardsNeeding(Set.of(2)));
+        assertEquals("catching_up", first.state(3));
+        assertEquals(Set.of(3), first.withProgress(status().reports()).trailingNodes());
+
+        logEnds.putAll(Map.of(1, 20L, 2, 20L, 3, 8L));
+        ClusterStatus second = first.withProgress(status().reports());
+        assertEquals(List.of(), second.shardsNeeding(Set.of(2)));
+        assertEquals(List.of(), second.findings());
+    }
+
+    @Test
+    void aRecoverysFoundersAreNoCopiesWhileTheirSourceIsSilent() {
+        topology = topology(3, 1);
+        restart(RecoveryStatus.VOUCHED, 1, 2);
+        down.add(3);
+        assertEquals(List.of(Shards.DIRECTORY, 0), status().shardsNeeding(Set.of(3)));
     }
 
     @Test
@@ -174,7 +208,7 @@ class ClusterDiagnosisTest {
         restart(RecoveryStatus.VOUCHED, 1, 2, 3, 4, 5);
         assertEquals("no member in reach has a copy", outage().cause());
         down.add(5);
-        assertTrue(advice().startsWith("Start node 5."));
+        assertTrue(advice().startsWith("A recovery must wait, since there is no answer from node 5,"));
     }
 
     private Outage outage() {

@@ -159,7 +159,15 @@ final class IncarnationState {
         speakAs(new Incarnation(replica.history().incarnationId(), RecoveryStatus.VOUCHED));
     }
 
+    /** Nobody's word shows that a shard is new, and that this disk has lost nothing. Only every member's vote does. */
+    boolean isBlank() {
+        return founding && log.lastIndex() == 0;
+    }
+
     boolean vouch(Vouch vouch) {
+        if (isBlank()) {
+            return false;
+        }
         founding = false;
         if (incarnation.recoveryStatus() == RecoveryStatus.EMPTY
                 || incarnation.recoveryStatus() == RecoveryStatus.RECOVERED) {

@@ -23,6 +23,9 @@ public final class LostMembers {
 
     /** Takes a checked statement about one of the shard's members. */
     public static void declare(Replica replica, LostDisk lost) {
+        if (replica.incarnationState().isBlank()) {
+            return;
+        }
         LostMembers members = replica.lostMembers;
         members.handed.removeIf(each -> each.node() == lost.node());
         members.handed.add(new ToldLoss(lost, members.seatedId(lost), members.settledGeneration()));

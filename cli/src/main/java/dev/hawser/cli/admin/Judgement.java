@@ -41,10 +41,21 @@ record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long i
 
     /** The same for any obstacle that may pass. */
     static ClusterStatus lookWhile(Admin admin, Predicate<ClusterStatus> mayPass) throws InterruptedException {
+        return lookWhile(admin::status, mayPass);
+    }
+
+    /** For a check that refuses at once, unless a member trails, as any does now and then under load. */
+    static ClusterStatus lookPastLag(Waiting.Look<ClusterStatus> look, Function<ClusterStatus, Sparing> sparing)
+            throws InterruptedException {
+        return lookWhile(look, status -> !status.trailingNodes().isEmpty() && sparing.apply(status).mayPass());
+    }
+
+    private static ClusterStatus lookWhile(Waiting.Look<ClusterStatus> look, Predicate<ClusterStatus> mayPass)
+            throws InterruptedException {
         Deadline deadline = new Deadline(PATIENCE);
         ClusterStatus status;
         do {
-            status = admin.status();
+            status = look.get();
         } while (mayPass.test(status) && deadline.pause());
         return status;
     }

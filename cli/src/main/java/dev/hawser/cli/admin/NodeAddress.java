@@ -81,10 +81,10 @@ public final class NodeAddress extends HawserCommand {
             }
             Consumer<ClusterStatus> check = arrived
                     ? _ -> {}
-                    : look -> AdminCommand.requireSpare(Sparing.ofStop(look, Set.of(node)),
+                    : look -> AdminCommand.requireSpare(sparing(look),
                             "It does not answer at " + move.detour().to() + ", so start it there first (" + silence
                                     + ")");
-            check.accept(status);
+            check.accept(arrived ? status : Judgement.lookPastLag(admin::survey, this::sparing));
             if (arrived) {
                 PendingMove.save(profilePath(), moves);
                 status = introduce(admin, status, moves);
@@ -100,6 +100,10 @@ public final class NodeAddress extends HawserCommand {
         try (Admin admin = Admin.connect(profilePath(), back)) {
             printRecorded(move, arrived, certify(admin, moves.stream().map(PendingMove::node).toList()));
         }
+    }
+
+    private Sparing sparing(ClusterStatus status) {
+        return Sparing.ofStop(status, Set.of(node));
     }
 
     /** If all have moved, only the new host can say what the node's ports were. They are among the seeds' ports. */
@@ -138,7 +142,7 @@ public final class NodeAddress extends HawserCommand {
 
     private void record(Admin admin, List<PendingMove> moves, Consumer<ClusterStatus> check)
             throws IOException, InterruptedException {
-        admin.awaitSpread(Judgement.order(admin, status -> {
+        admin.awaitSpread(Judgement.order(admin, () -> Judgement.lookPastLag(admin::status, this::sparing), status -> {
             check.accept(status);
             List<NodeSpec> changed = changed(status.topology(), moves);
             if (changed.isEmpty() && status.level() >= Build.FIFTH_LEVEL) {

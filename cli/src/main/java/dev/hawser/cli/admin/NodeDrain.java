@@ -58,26 +58,31 @@ public final class NodeDrain extends AdminCommand {
             boolean isUp = status.reports().containsKey(node);
             wasUp |= isUp;
             List<Integer> left = status.lastCopies(node);
-            if (!wasUp) {
-                terminal().note("hawser: node " + node + " is down, so it may keep the last copies outside the"
-                        + " archive. Unless it is gone for good, start it and run this again.");
+            if ((left.isEmpty() && (isUp || !wasUp)) || status.topology().node(node).state() != NodeState.DRAINING) {
                 return;
             }
-            if ((isUp && left.isEmpty()) || status.topology().node(node).state() != NodeState.DRAINING) {
-                return;
+            if (!wasUp) {
+                throw CliException.failed("its shards have moved, but " + lastCopies(status, node)
+                        + ". Start it and run this again. If its disk is gone for good, run `hawser node remove " + node
+                        + " --gone`");
             }
             terminal().progress("reading " + Names.count(left.size(), "shard") + " back from the archive");
             if (!deadline.pause()) {
-                throw CliException.failed((isUp ? lastCopies(node, left) : "node " + node + " no longer answers")
+                throw CliException.failed((isUp ? lastCopies(status, node) : "node " + node + " no longer answers")
                         + ", so it is not drained after " + waiting.seconds
                         + " s; the drain goes on, and `hawser status` says what it waits for");
             }
         }
     }
 
-    static String lastCopies(int node, List<Integer> shards) {
-        return "only node " + node + " and the archive are known to keep some events of " + Names.shards(shards)
-                + ", and the node has yet to read them back";
+    static String lastCopies(ClusterStatus status, int node) {
+        String shards = Names.shards(status.lastCopies(node));
+        return status.reports().containsKey(node)
+                ? "only node " + node + " and the archive are known to keep some events of " + shards
+                        + ", and the node has yet to read them back"
+                : "node " + node
+                        + " does not answer, and may keep the last copies outside the archive of some events of "
+                        + shards;
     }
 
     private Sparing sparing(ClusterStatus status) {

@@ -12,6 +12,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.LostDisk;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,7 @@ public final class NodeLost extends AdminCommand {
         }
         if (!down.isEmpty()) {
             terminal().note("Still down: " + Names.shards(down) + ". `hawser status` says what else is needed.");
+            exitFailed();
         }
     }
 
@@ -82,9 +84,7 @@ public final class NodeLost extends AdminCommand {
     }
 
     private ClusterStatus checkedSurvey(Admin admin) throws InterruptedException {
-        ClusterStatus before = surveyUntil(admin, UNTIL_MISSED,
-                status -> !Collections.disjoint(nodes, status.reports().keySet())
-                        || nodes.stream().filter(status.topology()::hasNode).allMatch(status::isMissedByAll));
+        ClusterStatus before = surveyOnceMissed(admin, nodes);
         nodes.forEach(node -> requireGone(before, node));
         if (!before.mayLoseMembers()) {
             throw CliException.failed("this needs level 4, and the cluster is at level " + before.level()
@@ -135,8 +135,11 @@ public final class NodeLost extends AdminCommand {
     /** The shards that are down, and need nothing more. */
     private List<Integer> returning(ClusterStatus status) {
         return shards(status, shard -> {
-            List<Integer> gone = shard.serving() ? List.of() : status.couldGoOnWithout(shard);
-            return !gone.isEmpty() && nodes.containsAll(gone);
+            if (shard.serving()) {
+                return false;
+            }
+            List<Integer> gone = status.couldGoOnWithout(shard);
+            return (!gone.isEmpty() && nodes.containsAll(gone)) || !status.needsAnOperator(shard.id());
         });
     }
 
@@ -145,11 +148,12 @@ public final class NodeLost extends AdminCommand {
                 .filter(wanted).map(ShardStatus::id).toList();
     }
 
-    private static ClusterStatus surveyUntil(Admin admin, Duration patience, Predicate<ClusterStatus> done)
-            throws InterruptedException {
-        Deadline deadline = new Deadline(patience);
+    /** Gives their peers a few seconds to miss those of the nodes that do not answer. */
+    static ClusterStatus surveyOnceMissed(Admin admin, Collection<Integer> nodes) throws InterruptedException {
+        Deadline deadline = new Deadline(UNTIL_MISSED);
         ClusterStatus status = admin.survey();
-        while (!done.test(status) && deadline.pause()) {
+        while (!nodes.stream().filter(status.silent()::containsKey).allMatch(status::isMissedByAll)
+                && deadline.pause()) {
             status = admin.survey();
         }
         return status;

@@ -28,6 +28,9 @@ public final class NodeRemove extends AdminCommand {
     @Option(names = "--force", description = "Remove it even if a shard loses its majority, and so may never recover, or if it may have the last sound copies of archived events.")
     private boolean force;
 
+    @Option(names = "--gone", description = "Give your word that the disk of a node that is down is gone for good. Without it, such a node is not removed while it may have the last sound copies of archived events.")
+    private boolean gone;
+
     @Mixin
     private Waiting waiting = new Waiting();
 
@@ -67,7 +70,12 @@ public final class NodeRemove extends AdminCommand {
 
     /** Members trim at different moments, so one may have last copies for a few seconds. */
     private boolean mayPass(ClusterStatus status) {
-        return Sparing.ofStop(status, Set.of(node)).mayPass() || !status.lastCopies(node).isEmpty();
+        if (!status.topology().hasNode(node) || status.topology().node(node).removed()) {
+            return false;
+        }
+        return Sparing.ofStop(status, Set.of(node)).mayPass() || (gone
+                ? !status.isGone(node)
+                : status.reports().containsKey(node) && !status.lastCopies(node).isEmpty());
     }
 
     /** A node that is removed already is only waited for. */
@@ -87,10 +95,14 @@ public final class NodeRemove extends AdminCommand {
     }
 
     private void requireNoLastCopies(ClusterStatus status) {
-        List<Integer> shards = status.lastCopies(node);
-        if (!shards.isEmpty()) {
-            throw CliException.failed(NodeDrain.lastCopies(node, shards) + ". Run `hawser node drain " + node
-                    + "`, which waits until it has; --force removes it regardless.");
+        if (gone && !status.isGone(node)) {
+            throw CliException.failed("node " + node + " is running, so leave out --gone");
+        }
+        if (!gone && !status.lastCopies(node).isEmpty()) {
+            throw CliException.failed(NodeDrain.lastCopies(status, node) + (status.reports().containsKey(node)
+                    ? ". Run `hawser node drain " + node + "`, which waits until it has; --force removes it regardless."
+                    : ". Start it and run `hawser node drain " + node
+                            + "`. If its disk is gone for good, add --gone."));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.Sparing;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,23 +33,23 @@ public final class NodeSafeToStop extends AdminCommand {
     }
 
     @Override
-    protected void run(Admin admin) {
-        ClusterStatus status = admin.status();
-        Set<Integer> stopping = status.topology().members().stream().filter(node -> node.spec().zone().equals(zone))
+    protected void run(Admin admin) throws InterruptedException {
+        Topology topology = admin.directory().topology();
+        Set<Integer> stopping = topology.members().stream().filter(node -> node.spec().zone().equals(zone))
                 .map(NodeEntry::id).collect(Collectors.toCollection(TreeSet::new));
         if (zone != null && stopping.isEmpty()) {
             throw CliException.failed("no node is in zone " + zone + "; `hawser status --nodes` shows the zones");
         }
-        nodes.forEach(node -> stopping.add(member(status.topology(), node).id()));
+        nodes.forEach(node -> stopping.add(member(topology, node).id()));
+        ClusterStatus status = Judgement.lookPastLag(admin::status, look -> Sparing.ofStop(look, stopping));
         Sparing sparing = Sparing.ofStop(status, stopping);
         List<Integer> needing = sparing.shardsAtRisk();
         print(new Verdict(needing.isEmpty(), stopping, needing), needing.isEmpty()
                 ? "It is safe to stop " + Names.nodes(stopping) + "."
                 : "Not safe: " + sparing.describe() + ".");
         for (int node : stopping) {
-            List<Integer> shards = status.lastCopies(node);
-            if (!shards.isEmpty()) {
-                terminal().note("hawser: " + NodeDrain.lastCopies(node, shards)
+            if (!status.lastCopies(node).isEmpty()) {
+                terminal().note("hawser: " + NodeDrain.lastCopies(status, node)
                         + ". Drain it before you empty its data folder.");
             }
         }

@@ -2,8 +2,10 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
+import dev.hawser.admin.LossConsent;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
@@ -23,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -85,7 +86,8 @@ public final class NodeVouch extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws IOException, InterruptedException {
-        ClusterStatus status = admin.survey();
+        ClusterStatus status = NodeLost.surveyOnceMissed(admin,
+                acceptLoss ? Stream.concat(nodes.stream(), gone.stream()).toList() : List.of());
         Stream.concat(nodes.stream(), from.stream()).forEach(node -> member(status.topology(), node));
         if (acceptLoss) {
             from.forEach(node -> report(status, node));
@@ -144,7 +146,8 @@ public final class NodeVouch extends AdminCommand {
         var _ = admin.authority();
         running.forEach(node -> admin.calls().announce(node, Admin.actor(), "accept the loss on node " + node));
         List<RecoveryRecord> made = new Salvage(admin, adminProfile(), terminal(), status,
-                new Salvage.Consent(lost, false, putBack, from, gone, withoutRoster, withoutArchive, dryRun),
+                new Salvage.Consent(new LossConsent(lost, Set.copyOf(gone), putBack), from, withoutRoster,
+                        withoutArchive, dryRun),
                 Duration.ofSeconds(seconds),
                 this::show)
                 .run();
@@ -159,7 +162,7 @@ public final class NodeVouch extends AdminCommand {
 
     }
 
-    private void vouch(Admin admin, ClusterStatus status) throws IOException, InterruptedException {
+    private void vouch(Admin admin, ClusterStatus status) throws InterruptedException {
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
         for (NodeStatus report : reports) {
@@ -173,14 +176,6 @@ public final class NodeVouch extends AdminCommand {
             new RecoveryCalls(admin).goOnWithoutArchive(reports.stream()
                     .filter(report -> report.version().newestLevel() >= Build.FIFTH_LEVEL).map(NodeStatus::node)
                     .toList());
-        }
-        // To vouch for a node whose loss has been accepted is to go on from its empty disk, without the members that are away.
-        Set<Integer> emptied = nodes.stream().filter(node -> status.histories(node).lossAccepted())
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (!emptied.isEmpty()) {
-            new Salvage(admin, adminProfile(), terminal(), status, Salvage.Consent.withoutTheSilent(emptied),
-                    Duration.ofSeconds(seconds), this::show)
-                    .run();
         }
         if (!mayServe(status.shard(Shards.DIRECTORY))
                 || !admin.record(new Change.Remark("vouch for " + Names.nodes(new TreeSet<>(nodes))
@@ -210,15 +205,15 @@ public final class NodeVouch extends AdminCommand {
         if (report == null) {
             throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
         }
-        if (!acceptLoss && !report.histories().lossAccepted() && count(report, RecoveryStatus.EMPTY) > 0
-                && count(report, RecoveryStatus.UNVERIFIED) == 0) {
+        if (!acceptLoss && report.replicas().stream().anyMatch(NodeVouch::isEmpty) && report.replicas().stream()
+                .noneMatch(replica -> replica.recoveryStatus() == RecoveryStatus.UNVERIFIED && !isEmpty(replica))) {
             throw CliException.failed("node " + node + " found its disk empty or damaged, so it cannot be vouched for;"
                     + " `hawser status` says what can be done");
         }
         return report;
     }
 
-    private static int count(NodeStatus report, RecoveryStatus recoveryStatus) {
-        return (int) report.replicas().stream().filter(replica -> replica.recoveryStatus() == recoveryStatus).count();
+    private static boolean isEmpty(ReplicaStatus replica) {
+        return replica.recoveryStatus() == RecoveryStatus.EMPTY || replica.isBlank();
     }
 }

@@ -3,19 +3,16 @@ package dev.hawser.cli.admin;
 import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
+import dev.hawser.admin.LossConsent;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
-import dev.hawser.admin.RecoveryAdvice;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
-import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.Roster;
-import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
@@ -35,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,21 +52,13 @@ final class Salvage {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
-     * What the operator has agreed to.
+     * What the operator has asked for.
      *
-     * @param lost the nodes without whose data the shards may go on
-     * @param withoutSilent those nodes' shards may also go on without any member that does not answer
-     * @param putBack every shard gets a new history, even one that serves
      * @param from the nodes whose copies are chosen, where they have one
-     * @param gone the silent nodes that will never run again from their disks
      * @param withoutRoster no node runs that the directory and the roster both lack
      */
-    record Consent(Set<Integer> lost, boolean withoutSilent, boolean putBack, List<Integer> from,
-            List<Integer> gone, boolean withoutRoster, boolean withoutArchive, boolean dryRun) {
-        static Consent withoutTheSilent(Set<Integer> lost) {
-            return new Consent(lost, true, false, List.of(), List.of(), false, false, false);
-        }
-    }
+    record Consent(LossConsent loss, List<Integer> from, boolean withoutRoster, boolean withoutArchive,
+            boolean dryRun) {}
 
     /**
      * Where a shard goes on.
@@ -99,11 +89,14 @@ final class Salvage {
     private final Consumer<Step> report;
     private final Terminal terminal;
     private final Consent consent;
+    private final LossConsent loss;
     private final Deadline deadline;
     /** One name serves every shard, which keeps short a cursor that spans them. */
     private final Id128 history = Id128.random(RANDOM);
-    /** The shards that are left down, by reason. */
-    private final Map<String, Set<Integer>> left = new TreeMap<>();
+    /** Why each shard is left down. */
+    private final Map<Integer, String> left = new TreeMap<>();
+    /** The shards whose lost moves this run has ordered again. */
+    private final Set<Integer> reordered = new TreeSet<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
     private boolean warned;
     private Admin admin;
@@ -116,26 +109,27 @@ final class Salvage {
         this.terminal = terminal;
         this.status = status;
         this.consent = consent;
+        loss = consent.loss;
         this.profile = profile;
         deadline = new Deadline(patience);
     }
 
-    /** Returns the records, once their shards serve. */
+    /** Returns the records, once every shard of the named nodes serves. It fails if any is left down. */
     List<RecoveryRecord> run() throws IOException, InterruptedException {
-        var _ = requireFewSilent();
+        var _ = requireEveryNode();
         boolean directoryIsDue = isDue(status.shard(Shards.DIRECTORY));
         List<Integer> nodes = status.reports().keySet().stream()
-                .filter(node -> directoryIsDue || consent.lost.contains(node)).toList();
-        requireThisRelease(nodes);
+                .filter(node -> directoryIsDue || loss.lost().contains(node)).toList();
+        RosterCheck.requireThisRelease(status, nodes);
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
             var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
-            if (consent.putBack) {
+            if (loss.putBack()) {
                 requireCopiesFromAfterPurges();
             } else if (directoryIsDue && !consent.dryRun) {
                 keepArchivedOrders();
             }
-            status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), consent.putBack,
+            status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), loss.putBack(),
                     consent.dryRun).align(status, nodes);
         }
         if (directoryIsDue && !consent.dryRun && ProfileFile.rewind(profile, status.directory())) {
@@ -150,42 +144,8 @@ final class Salvage {
         return recoverAll();
     }
 
-    /**
-     * The archive cannot show that no order was lost, since a move can finish before its order is there. Returns what a recovery of the
-     * directory would add to the roster.
-     */
-    private Roster requireFewSilent() throws IOException {
-        if (!consent.putBack && status.shard(Shards.DIRECTORY).serving()) {
-            return Roster.EMPTY;
-        }
-        RosterFile file = admin.secrets().roster(admin.cluster());
-        Roster roster = file.load();
-        List<Integer> unlisted = roster.lacks(status.topology());
-        if (!unlisted.isEmpty() && !consent.withoutRoster) {
-            throw CliException.failed("nothing was recovered, since " + file.path()
-                    + (roster.equals(Roster.EMPTY) ? " is missing" : " lacks " + Names.nodes(unlisted))
-                    + ", so lost orders may have added nodes that still serve shards. Use the roster of the authority file"
-                    + " that last changed the nodes. Failing that, stop every node that `hawser status` does not list, and"
-                    + " add --without-roster to `hawser node vouch --accept-loss`");
-        }
-        NodeOrders applied = roster.orders().equals(NodeOrders.NONE) ? NodeOrders.NONE : appliedOrders();
-        if (roster.hasGivenUp(applied) && !consent.withoutRoster) {
-            throw CliException.failed("nothing was recovered, since the directory has changes of nodes that an earlier"
-                    + " recovery gave up, so nodes that it does not list may still serve shards. Stop every node that"
-                    + " `hawser status` does not list at its address, and add --without-roster to"
-                    + " `hawser node vouch --accept-loss`");
-        }
-        SilentNodes silent = SilentNodes.of(status.topology(), applied, roster, status.reports().keySet(),
-                consent.gone);
-        if (silent.couldServeAShard()) {
-            int last = silent.nodes().getLast();
-            throw CliException.failed("nothing was recovered, since " + RecoveryAdvice.of(silent)
-                    + ". Then see `hawser status`. Node "
-                    + last + ": " + status.silent().getOrDefault(last,
-                            "only the roster lists it, so reconnect it to the others, or stop it and name it with --gone"));
-        }
-        Roster afterwards = roster.recoveringFrom(applied);
-        return afterwards.equals(roster) ? Roster.EMPTY : afterwards;
+    private Roster requireEveryNode() throws IOException {
+        return new RosterCheck(admin, status, loss, consent.withoutRoster).require();
     }
 
     /** Before the directory is recovered, since a restore needs its later orders. */
@@ -212,15 +172,6 @@ final class Salvage {
         }
     }
 
-    private NodeOrders appliedOrders() {
-        List<Integer> holders = admin.evidence().holdersOfLastSeen();
-        if (holders.isEmpty()) {
-            throw CliException.failed("no node gives the directory, or it is changing; run this again");
-        }
-        requireThisRelease(holders);
-        return new RecoveryCalls(admin).nodeOrders(holders.getFirst());
-    }
-
     /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
     private void keepArchivedOrders() {
         String trouble = consent.withoutArchive || ArchiveSummary.of(status).location() == null
@@ -234,66 +185,75 @@ final class Salvage {
 
     private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {
         // The best copy of the directory may have brought more nodes, or smaller replica sets.
-        Roster afterwards = requireFewSilent();
+        Roster afterwards = requireEveryNode();
         if (!consent.dryRun) {
             new RecoveryCalls(admin)
-                    .acceptLoss(status.reports().keySet().stream().filter(consent.lost::contains).toList());
+                    .acceptLoss(status.reports().keySet().stream().filter(loss.lost()::contains).toList());
         }
         if (isDue(status.shard(Shards.DIRECTORY))) {
             admin.secrets().addToRoster(admin.cluster(), consent.dryRun ? Roster.EMPTY : afterwards);
             recover(List.of(Shards.DIRECTORY));
-            awaitServing();
+            awaitServing(_ -> false);
         }
-        for (List<Integer> some : status.shards().stream().filter(this::isDue).map(ShardStatus::id)
-                .gather(Gatherers.windowFixed(SHARDS_AT_ONCE)).toList()) {
-            recover(some);
+        recoverDue(status.shards().stream().map(ShardStatus::id).toList());
+        if (!reordered.isEmpty()) {
+            List<Integer> again = List.copyOf(reordered);
+            for (Deadline moving = new Deadline(SETTLING); moving.pause()
+                    && !again.stream().allMatch(shard -> status.shard(shard).serving());) {
+                status = Waiting.outlast(deadline, admin::survey);
+            }
+            left.keySet().removeAll(reordered);
+            recoverDue(again);
         }
-        awaitServing();
-        if (made.isEmpty() && left.isEmpty() && status.allShards().stream().noneMatch(this::isDue)) {
-            terminal.note("No shard of " + Names.nodes(consent.lost) + " needs a recovery.");
-        }
-        left.forEach((why, shards) -> terminal.note("Still down: " + Names.shards(shards) + ", since " + why + "."));
+        awaitServing(loss::concerns);
         if (!consent.dryRun && !(status.shard(Shards.DIRECTORY).serving()
-                && admin.record(new Change.Remark("accept the loss on " + Names.nodes(consent.lost))))) {
+                && admin.record(new Change.Remark("accept the loss on " + Names.nodes(loss.lost()))))) {
             terminal.note(AdminCommand.UNLISTED);
         }
         awaitArchived();
+        requireNoneLeft();
+        if (made.isEmpty() && status.allShards().stream().noneMatch(this::isDue)) {
+            terminal.note("No shard of " + Names.nodes(loss.lost()) + " needs a recovery.");
+        }
         return made;
+    }
+
+    private void recoverDue(List<Integer> shards) throws InterruptedException {
+        for (List<Integer> some : shards.stream().filter(shard -> isDue(status.shard(shard)))
+                .gather(Gatherers.windowFixed(SHARDS_AT_ONCE)).toList()) {
+            recover(some);
+        }
+    }
+
+    private void requireNoneLeft() {
+        Map<String, List<Integer>> byReason = new TreeMap<>();
+        left.forEach((shard, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(shard));
+        byReason.forEach(
+                (why, shards) -> terminal.note("Still down: " + Names.shards(shards) + ", since " + why + "."));
+        if (!left.isEmpty()) {
+            throw CliException.failed("there is no recovery of " + Names.shards(left.keySet())
+                    + (made.isEmpty() ? "" : "; that of the others stands"));
+        }
     }
 
     /** Whether the shard needs a recovery, and the operator has agreed to all that it could lose. */
     private boolean isDue(ShardStatus shard) {
-        if (consent.putBack) {
-            return true;
-        }
-        if (!status.needsRecovery(shard) || Collections.disjoint(shard.placement().hosts(), consent.lost)) {
-            return false;
-        }
-        List<Integer> emptied = shard.voters().stream().filter(node -> shard.hasLostData(node) && !isAccepted(node))
-                .toList();
-        List<Integer> unnamed = emptied.size() >= Shards.majority(shard.voters().size())
-                ? emptied
-                : status.couldStillSave(shard).stream().filter(node -> !isAccepted(node)).toList();
-        if (!unnamed.isEmpty()) {
-            leave(shard.id(), "the disks of " + Names.nodes(unnamed)
-                    + " may have more; start them, or name them too");
-        }
-        return unnamed.isEmpty();
+        return loss.asksToRecover(status, shard) && isAgreed(shard.id());
     }
 
-    private boolean isAccepted(int node) {
-        return consent.lost.contains(node) || status.histories(node).lossAccepted()
-                || (consent.withoutSilent && status.silent().containsKey(node));
-    }
-
-    private void leave(int shard, String why) {
-        left.computeIfAbsent(why, _ -> new TreeSet<>()).add(shard);
+    private boolean isAgreed(int shard) {
+        String objection = loss.objection(status, status.shard(shard));
+        if (objection != null) {
+            left.put(shard, objection);
+        }
+        return objection == null;
     }
 
     private void recover(List<Integer> due) throws InterruptedException {
         RecoveryCalls calls = new RecoveryCalls(admin);
-        requireThisRelease(holders(due));
-        List<RecoveryPlan> plans = withoutLostMoves(afterPurges(plan(due, calls.copies(holders(due), due))));
+        RosterCheck.requireThisRelease(status, holders(due));
+        Map<Integer, Long> purges = purges(due);
+        List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due), purges));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
         if (!warned && !shards.isEmpty()
                 && status.reports().values().stream().allMatch(node -> node.version().level() < Build.FOURTH_LEVEL)) {
@@ -308,20 +268,24 @@ final class Salvage {
             plans.forEach(plan -> report.accept(Step.of(plan, ends, null)));
             return;
         }
+        // A node that falls silent meanwhile must fail the halt, and not drop out of the choice.
+        Set<Integer> nodes = new TreeSet<>(holders(shards));
         reseat(plans.stream().filter(plan -> !plan.canElect()).map(RecoveryPlan::reseating).toList());
         long command = RANDOM.nextLong();
-        List<Integer> nodes = holders(shards);
+        nodes.addAll(holders(shards));
         Authority authority = admin.authority();
         Map<RecoveryRecord, RecoveryPlan> records = new LinkedHashMap<>();
         try {
-            for (RecoveryPlan plan : plan(shards, calls.halt(command, nodes, shards))) {
-                if (plan.canElect()) {
+            for (RecoveryPlan plan : plan(shards, calls.halt(command, nodes, shards), purges)) {
+                if (!plan.lostMoves().isEmpty()) {
+                    left.put(plan.shard(), "its best copy has changed meanwhile; run this again");
+                } else if (plan.canElect()) {
                     records.put(plan
-                            .record(history, !consent.putBack,
+                            .record(history, !loss.putBack(),
                                     archived.getOrDefault(plan.shard(), List.of()))
                             .signed(admin.cluster(), authority.epoch(), authority.signingKey()), plan);
                 } else {
-                    leave(plan.shard(), "its best copy is not a member's; run this again once the directory serves");
+                    left.put(plan.shard(), "its best copy is not a member's; run this again once the directory serves");
                 }
             }
             archive(List.copyOf(records.keySet()));
@@ -334,21 +298,16 @@ final class Salvage {
         records.values().forEach(plan -> report.accept(Step.of(plan, ends, RecoveryRecord.name(history))));
     }
 
-    private List<RecoveryPlan> afterPurges(List<RecoveryPlan> plans) {
-        Map<Integer, Long> purges = purges(plans.stream().map(RecoveryPlan::shard).toList());
-        Predicate<RecoveryPlan> isEarly = plan -> plan.chosen().commit() < purges.getOrDefault(plan.shard(), 0L);
-        plans.stream().filter(isEarly).forEach(plan -> leave(plan.shard(), "its best copy is " + BEFORE_A_PURGE));
-        return plans.stream().filter(isEarly.negate()).toList();
-    }
-
     /** A log with a move that the directory has lost is of no use until that is ordered again, and may then need no recovery. */
     private List<RecoveryPlan> withoutLostMoves(List<RecoveryPlan> plans) throws InterruptedException {
         List<Change.Place> moves = plans.stream().flatMap(plan -> plan.lostMoves().stream()).toList();
         boolean orders = !moves.isEmpty() && !consent.dryRun && status.shard(Shards.DIRECTORY).serving();
         if (orders) {
             admin.awaitSpread(admin.order(moves));
+            moves.forEach(move -> reordered.add(move.shard()));
+            status = admin.survey();
         }
-        moves.forEach(move -> leave(move.shard(), "the directory had lost a move, which "
+        moves.forEach(move -> left.put(move.shard(), "the directory had lost a move, which "
                 + (orders
                         ? "is now ordered again; see `hawser status` in a few seconds"
                         : "this command orders again once that serves")));
@@ -363,25 +322,21 @@ final class Salvage {
                 .map(NodeStatus::node).toList();
     }
 
-    /** A cluster that has lost a node or its directory cannot raise its level, so a recovery does not ask for that. */
-    private void requireThisRelease(List<Integer> nodes) {
-        List<Integer> older = status.reports().values().stream()
-                .filter(report -> nodes.contains(report.node()) && report.version().newestLevel() < Build.FOURTH_LEVEL)
-                .map(NodeStatus::node).toList();
-        if (!older.isEmpty()) {
-            throw CliException.failed("an earlier release runs on " + Names.nodes(older) + ", and cannot take part in a"
-                    + " recovery; start this release there, and run this again. The level need not be raised");
-        }
-    }
-
-    private List<RecoveryPlan> plan(List<Integer> shards, Map<Integer, Map<Integer, LogCopy>> copies) {
+    /** Every plan is made here, so the one that is signed has passed the same checks as the one that was shown. */
+    private List<RecoveryPlan> plan(List<Integer> shards, Map<Integer, Map<Integer, LogCopy>> copies,
+            Map<Integer, Long> purges) {
         List<RecoveryPlan> plans = new ArrayList<>();
-        for (int shard : shards) {
+        for (int shard : shards.stream().filter(this::isAgreed).toList()) {
             try {
-                plans.add(RecoveryPlan.of(status.topology(), status.eraTerm(), shard,
-                        copies.getOrDefault(shard, Map.of()), consent.from));
+                RecoveryPlan plan = RecoveryPlan.of(status.topology(), status.eraTerm(), shard,
+                        copies.getOrDefault(shard, Map.of()), consent.from);
+                if (plan.chosen().commit() < purges.getOrDefault(shard, 0L)) {
+                    left.put(shard, "its best copy is " + BEFORE_A_PURGE);
+                } else {
+                    plans.add(plan);
+                }
             } catch (RecoveryPlan.RefusedException refusal) {
-                leave(shard, String.valueOf(refusal.getMessage()));
+                left.put(shard, String.valueOf(refusal.getMessage()));
             }
         }
         return plans;
@@ -420,18 +375,24 @@ final class Salvage {
                 + " a restore may bring back what was given up");
     }
 
-    private void awaitServing() throws InterruptedException {
+    /** Also for the shards that an earlier run recovered, or that come back by themselves. */
+    private void awaitServing(Predicate<ShardStatus> wanted) throws InterruptedException {
+        Set<Integer> recovered = made.stream().map(RecoveryRecord::shard).collect(Collectors.toSet());
         Deadline stuck = new Deadline(SETTLING);
-        while (!made.isEmpty()) {
+        while (!consent.dryRun) {
             status = Waiting.outlast(deadline, admin::survey);
-            List<Integer> down = made.stream().map(RecoveryRecord::shard).filter(id -> !status.shard(id).serving())
-                    .toList();
-            if (down.isEmpty()) {
+            List<Integer> down = status.allShards().stream()
+                    .filter(shard -> !shard.serving() && (recovered.contains(shard.id()) || wanted.test(shard)))
+                    .map(ShardStatus::id).filter(shard -> !left.containsKey(shard)).toList();
+            boolean needsOperator = down.stream().allMatch(status::needsAnOperator);
+            stuck = needsOperator ? stuck : new Deadline(SETTLING);
+            if (needsOperator && (Collections.disjoint(down, recovered) || !stuck.pause())) {
+                down.forEach(shard -> left.put(shard,
+                        "more is needed; see `hawser status`, and run this again if it says so"));
                 return;
             }
             terminal.progress("Waiting for the members of " + Names.shards(down) + " to copy the log");
-            stuck = down.stream().allMatch(status::needsAnOperator) ? stuck : new Deadline(SETTLING);
-            if (!deadline.pause() || !stuck.pause()) {
+            if (!deadline.pause()) {
                 throw CliException.failed("there are still no writes to " + Names.shards(down)
                         + "; see `hawser status`, and run this again if it says so");
             }
@@ -440,10 +401,13 @@ final class Salvage {
 
     /** A volume of the new history shows a restore that the recovery took effect. Until then it asks which history to take. */
     private void awaitArchived() throws InterruptedException {
-        if (consent.withoutArchive || ArchiveSummary.of(status).location() == null) {
+        if (consent.dryRun || consent.withoutArchive || ArchiveSummary.of(status).location() == null) {
             return;
         }
-        Flush flush = new Flush(admin, made.stream().map(RecoveryRecord::shard).toList());
+        Flush flush = new Flush(admin, Stream.concat(made.stream().map(RecoveryRecord::shard),
+                status.allShards().stream().filter(shard -> loss.concerns(shard)
+                        && !status.histories(shard.leader()).of(shard.id()).equals(Id128.ZERO)).map(ShardStatus::id))
+                .filter(shard -> !left.containsKey(shard)).toList());
         for (flush.ask(status); !flush.left().isEmpty(); flush.ask(status)) {
             terminal.progress(flush.progress());
             if (!deadline.pause()) {

@@ -41,9 +41,8 @@ class ArchivedLossTest {
         }
     }
 
-    /** With a member missing, it is a later vouch that lets the shard go on. */
     @Test
-    void soDoesTheVouchThatEndsTheRecovery() throws Exception {
+    void soDoesOneThatGoesOnWithoutAMember() throws Exception {
         try (var cluster = archiving(dir, 1, Map.of())) {
             archiveWithout(cluster, 3);
             cluster.stop(1);
@@ -51,9 +50,8 @@ class ArchivedLossTest {
             unmount();
             cluster.start(2, 3);
             cluster.awaitSaying("node vouch --accept-loss 1 2");
-            assertTrue(cluster.ok("node vouch --accept-loss 2").err().contains("Still down"));
-            cluster.refused("node vouch 2 3", UNMARKED);
-            cluster.ok("node vouch --accept-loss 1 2 --without-archive");
+            cluster.refused("node vouch --accept-loss 2 --gone 1", UNMARKED);
+            cluster.ok("node vouch --accept-loss 2 --gone 1 --without-archive");
             awaitRecovered(cluster);
         }
     }

@@ -51,6 +51,7 @@ class LastKeeperTest {
 
             String why = "only node 4 and the archive are known to keep some events of shard 0";
             cluster.refused("node remove 4", why);
+            cluster.refused("node remove 4 --gone", "node 4 is running");
             assertTrue(cluster.ok("node safe-to-stop 4").err().contains(why));
             cluster.ok("node drain 4 --no-wait");
             cluster.awaitSaying("Draining until it has read back");
@@ -59,6 +60,9 @@ class LastKeeperTest {
             cluster.refused("node remove 4", why);
             cluster.stop(4);
             cluster.awaitSaying("Drained and down");
+            assertEquals("draining", cluster.node(4).get("state").asText());
+            cluster.refused("node remove 4", "node 4 does not answer, and may keep the last copies");
+            cluster.refused("node drain 4", "node 4 does not answer, and may keep the last copies");
             cluster.start(4);
             cluster.awaitSaying(volume.getFileName().toString());
 

@@ -78,7 +78,8 @@ class LostMajorityTest {
                 orderABase(cluster);
             }
             loseTheOtherDisks(cluster);
-            var vouch = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss 1 2"));
+            var vouch = CompletableFuture
+                    .supplyAsync(() -> cluster.ok("node vouch --accept-loss 1 2" + (byPin ? " --gone 4" : "")));
             restartWhenStopped(cluster, 1, 2);
             assertTrue(vouch.get().err().contains("those orders are lost"));
             assertServes(cluster);
@@ -129,9 +130,8 @@ class LostMajorityTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"node vouch --accept-loss 1 2", "node vouch 2 3"})
-    void aShardGoesOnWithoutAMemberThatCouldSaveItOnlyOnceThatIsAgreed(String agreement) throws Exception {
+    @Test
+    void aShardGoesOnWithoutAMemberThatCouldSaveItOnlyOnceThatIsAgreed() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             stopNode3(cluster);
             assertEquals(0, cluster.run(cluster.profile, new byte[]{'8'}, "append acme account --id given-up").exit());
@@ -140,8 +140,10 @@ class LostMajorityTest {
             cluster.emptyDisk(2);
             cluster.start(2, 3);
             cluster.awaitSaying("node vouch --accept-loss 1 2");
-            assertTrue(cluster.ok("node vouch --accept-loss 2").err().contains("Still down"));
-            cluster.ok(agreement);
+            cluster.refused("node vouch --accept-loss 2", "no answer from node 1");
+            cluster.refused("node vouch --accept-loss 1 2", "no answer from node 1");
+            cluster.refused("node vouch 2 3", "cannot be vouched for");
+            cluster.ok("node vouch --accept-loss 2 --gone 1");
             assertServes(cluster);
 
             cluster.start(1);
@@ -166,7 +168,7 @@ class LostMajorityTest {
                     .current();
             int[] silent = IntStream.rangeClosed(1, 8).filter(node -> !members.contains(node)).toArray();
             int[] lost = members.stream().mapToInt(node -> node).sorted().limit(3).toArray();
-            String advice = "Start or reconnect at least 1 of those nodes";
+            String advice = "Start or reconnect those nodes";
             cluster.stop(silent);
             cluster.refused("node vouch --accept-loss --put-back", advice);
 
@@ -181,8 +183,10 @@ class LostMajorityTest {
 
             cluster.emptyDisk(silent[0]);
             cluster.start(silent[0]);
-            cluster.await("it answers", () -> !cluster.run("status").out().contains("A recovery must wait"));
-            assertTrue(cluster.ok(namingAll).err().contains("Recovered the directory"));
+            cluster.await("it answers", () -> cluster.run("status").out().contains("6 of 8 nodes answer"));
+            namingAll += " --gone " + silent[1];
+            cluster.refused(namingAll, "no answer from node " + silent[2] + ",");
+            assertTrue(cluster.ok(namingAll + " --gone " + silent[2]).err().contains("Recovered the directory"));
             cluster.ok("tenant create globex");
         }
     }
@@ -318,9 +322,10 @@ class LostMajorityTest {
                 cluster.emptyDisk(node);
             }
             cluster.start(lost);
-            String accept = "node vouch --accept-loss " + Names.arguments(before.stream().sorted().toList());
+            String accept = "node vouch --accept-loss "
+                    + Names.arguments(Stream.concat(before.stream(), Stream.of(absent)).sorted().toList());
             cluster.awaitSaying(accept);
-            cluster.ok(accept);
+            cluster.ok(accept + " --gone " + absent);
             assertServes(cluster);
         }
     }

@@ -28,7 +28,7 @@ class NodeLostTest {
             cluster.stop(1, 2, 3, 4, 5);
             cluster.start(1, 2, 3);
             cluster.awaitSaying("`hawser node lost 4 5`");
-            assertTrue(cluster.ok("node lost 4").err().contains("Still down: the directory and shards 0-1."));
+            cluster.refused("node lost 4", "Still down: the directory and shards 0-1.");
             assertEquals("Declared nodes 4-5 lost. Taking writes: the directory and shards 0-1.",
                     cluster.ok("node lost 4 5").out().strip());
             assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": declare nodes 4-5 lost"));
@@ -82,7 +82,9 @@ class NodeLostTest {
             cluster.start(1, 2);
             cluster.awaitSaying("data lost on node 2");
             assertFalse(cluster.ok("status").out().contains("node lost 3"));
-            assertEquals("[]", cluster.ok("node lost 3 --json").json().get("serving").toString());
+            var ran = cluster.run("node lost 3 --json");
+            assertEquals(1, ran.exit());
+            assertEquals("[]", ran.json().get("serving").toString());
         }
     }
 }

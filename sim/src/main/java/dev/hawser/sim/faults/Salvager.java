@@ -78,8 +78,9 @@ public final class Salvager {
         Directory best = directory(nodes);
         NodeOrders applied = RosterEntries.appliedIn(best.audit());
         if (mayLackOrders
-                && (operator.roster().hasGivenUp(applied) || SilentNodes.of(best.topology(), applied,
-                        operator.roster(), nodes.stream().map(Boot::node).toList(), List.of()).couldServeAShard())) {
+                && (operator.roster().hasGivenUp(applied) || !SilentNodes
+                        .of(best.topology(), operator.roster(), nodes.stream().map(Boot::node).toList(), stopped())
+                        .isEmpty())) {
             world.trace(() -> "operator: shard " + shard + " is not recovered, since other nodes may serve it");
             return null;
         }
@@ -125,6 +126,12 @@ public final class Salvager {
             world.trace(() -> "operator: shard " + shard + " is not recovered, since " + refusal.getMessage());
             return null;
         }
+    }
+
+    /** The operator knows which machines are off, and names them with {@code --gone}. */
+    private List<Integer> stopped() {
+        return world.machines().stream().filter(machine -> machine.boot() == null).map(machine -> machine.node)
+                .toList();
     }
 
     private static Topology topology(List<Boot> nodes) {

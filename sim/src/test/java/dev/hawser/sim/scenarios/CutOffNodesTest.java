@@ -61,7 +61,7 @@ class CutOffNodesTest {
     }
 
     @Test
-    void itIsRecoveredOnceEnoughOfThemAnswerFromEmptyDisks() {
+    void itIsRecoveredOnceEachOfThemAnswersOrIsStopped() {
         play(s -> {
             Machine f = s.nodes.getLast();
             loseAMoveTo(s, s.d, s.e, f);
@@ -72,9 +72,12 @@ class CutOffNodesTest {
 
             s.isolate(s.d);
             empty(s, s.e);
+            assertFalse(recoverWithout(s, DIRECTORY, s.d));
+            s.d.kill();
             assertTrue(recoverWithout(s, DIRECTORY, s.d));
             assertTrue(recoverWithout(s, 0, s.d));
             assertEquals(2, s.commit(s.a, s.b, s.c).version());
+            s.d.start();
             assertFalse(s.ask(s.d, s.newAppend()) instanceof Reply.Appended);
             awaitGivingWay(s, s.d);
         });
@@ -83,11 +86,8 @@ class CutOffNodesTest {
     @Test
     void nodesThatOnlyLostOrdersAddedServeNoRecoveredShard() {
         play(s -> {
-            for (int node : List.of(7, 8)) {
-                s.operator.addNode();
-                s.until("the node is added", () -> s.world.machines().size() == node);
-            }
-            Machine[] far = {s.d, s.world.machine(7), s.world.machine(8)};
+            addTwoNodes(s);
+            Machine[] far = {s.world.machine(7), s.world.machine(8)};
             loseAMoveTo(s, far);
             assertWaitsFor(s, far);
         });
@@ -132,15 +132,34 @@ class CutOffNodesTest {
         });
     }
 
-    /** No rule can help: see {@code journal/authority-roster.md}. */
     @Test
-    void anOlderCopyOfTheRosterMissesTheDrains() {
+    void anOlderCopyOfTheRosterNeedNotKnowOfTheDrains() {
         play(s -> {
             Operator elsewhere = new Operator(s.world);
             loseDrainsToD(s);
             recovering = elsewhere;
-            KnownBug.shows(TWICE, () -> assertWaitsFor(s, s.d));
+            assertWaitsFor(s, s.d);
         });
+    }
+
+    /** Every node that the command can know of answers, so no rule can help: see {@code journal/authority-roster.md}. */
+    @Test
+    void anOlderCopyOfTheRosterMissesAddedNodes() {
+        play(s -> {
+            Operator elsewhere = new Operator(s.world);
+            addTwoNodes(s);
+            Machine[] far = {s.world.machine(7), s.world.machine(8)};
+            loseAMoveTo(s, far);
+            recovering = elsewhere;
+            KnownBug.shows(TWICE, () -> assertWaitsFor(s, far));
+        });
+    }
+
+    private static void addTwoNodes(Stage s) {
+        for (int added : List.of(7, 8)) {
+            s.operator.addNode();
+            s.until("the node is added", () -> s.world.machines().size() == added);
+        }
     }
 
     /** Every disk is put back to before the order, and the directory is recovered. The result gives C its disk from after the order. */

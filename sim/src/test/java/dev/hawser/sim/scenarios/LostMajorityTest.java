@@ -214,6 +214,22 @@ class LostMajorityTest {
     }
 
     @Test
+    void noWordMakesThemCountWhileAMemberIsAway() {
+        Stage.play(THREE_OF_FIVE, s -> {
+            s.c.kill();
+            List<Machine> rebuilt = List.of(s.a, s.b);
+            rebuilt.forEach(Machine::restoreFirstBoot);
+            rebuilt.forEach(Machine::start);
+            s.run(5 * SECOND);
+            rebuilt.forEach(machine -> s.operator.declareLost(s.c.node, machine.boot()));
+            s.never(10 * SECOND, "a leader after `node lost`", () -> s.anyLeads(s.a, s.b));
+            rebuilt.forEach(machine -> s.operator.vouch(machine.boot()));
+            s.never(10 * SECOND, "a leader after a vouch", () -> s.anyLeads(s.a, s.b));
+            s.endsDown();
+        });
+    }
+
+    @Test
     void aNodeWhoseBaseIsOfNoUseReplaysAllThatItHasStored() {
         Stage.play(1, THREE_OF_FIVE, s -> {
             while (s.world.history.directory().version() <= 34) {

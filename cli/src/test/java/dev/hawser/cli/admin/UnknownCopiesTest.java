@@ -1,0 +1,111 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.hawser.admin.AdminClient;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Change;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No command takes a node's silence, or an empty disk, to mean that there was nothing. */
+class UnknownCopiesTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aShardIsNotEmptiedWhileItsLastKeeperIsSilent() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            moveTheShard(cluster, List.of(1, 2, 3));
+            loseDisks(cluster, 1, 2);
+            String command = "node vouch --accept-loss 1 2";
+            cluster.awaitSaying(command + "`");
+
+            AtomicBoolean paused = new AtomicBoolean(true);
+            silence(cluster, 3, paused::get);
+            cluster.refused(command, "Still down: shard 0, since the disks of node 3 may have more");
+            cluster.refused("node vouch 1 2", "cannot be vouched for");
+            paused.set(false);
+            cluster.ok(command);
+            assertEquals("7", cluster.ok("read acme account --raw").out());
+        }
+    }
+
+    /** The move waits for node 5, so node 4 has the only copy. It falls silent once the command has given it a vote. */
+    @Test
+    void norIfThatFallsSilentOnceItHasBeenChosen() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+            moveTheShard(cluster, List.of(1, 2, 3));
+            cluster.stop(5);
+            admin.order(List.of(new Change.Place(0, 1, List.of(1, 4, 5))));
+            long end = admin.survey().shard(0).commit();
+            cluster.await("node 4 has a copy", () -> {
+                var copy = admin.survey().shard(0).replicas().get(4);
+                return copy != null && copy.isCopy() && copy.commit() >= end;
+            });
+            loseDisks(cluster, 1, 2, 3);
+            String command = "node vouch --accept-loss 1 2 3 --gone 5 --timeout 60";
+            cluster.await("it would go on from node 4",
+                    () -> cluster.run(command + " --dry-run").out()
+                            .matches("(?s).*shard 0 from entry \\d+ on node 4.*"));
+
+            AtomicBoolean paused = new AtomicBoolean(true);
+            silence(cluster, 4, () -> paused.get() && cluster.running(4).engine().directory().settledGeneration(0) > 1);
+            cluster.refused(command, "Still down: shard 0, since the disks of node 4 may have more");
+            paused.set(false);
+            cluster.ok(command);
+            assertEquals("7", cluster.ok("read acme account --raw").out());
+        }
+    }
+
+    /** Two machines are rebuilt from their first bundles. */
+    @Test
+    void emptyDisksThatSeemNewAreNotVouchedFor() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            cluster.stop(1, 2, 3);
+            for (int node : List.of(1, 2)) {
+                cluster.emptyDisk(node);
+                Files.delete(cluster.bundle(node).resolve("started"));
+                Files.writeString(cluster.bundle(node).resolve("first-boot"), "");
+            }
+            cluster.start(1, 2);
+            cluster.awaitSaying("data lost on nodes 1-2");
+            String advice = cluster.ok("status").out();
+            assertFalse(advice.contains("node vouch 1") || advice.contains("node lost"), advice);
+            cluster.refused("node vouch 1 2", "cannot be vouched for");
+        }
+    }
+
+    private static void moveTheShard(OperatedCluster cluster, List<Integer> to) throws Exception {
+        cluster.ok("tenant create acme");
+        assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme account").exit());
+        try (Admin admin = Admin.connect(cluster.profile)) {
+            admin.order(List.of(new Change.Place(0, 0, to)));
+            cluster.await("the others have deleted their copies", () -> admin.survey().reports().values().stream()
+                    .allMatch(report -> to.contains(report.node())
+                            || report.replicas().size() + report.formerReplicas().size() == 1));
+        }
+    }
+
+    private static void loseDisks(OperatedCluster cluster, int... nodes) throws Exception {
+        cluster.stop(nodes);
+        for (int node : nodes) {
+            cluster.emptyDisk(node);
+        }
+        cluster.start(nodes);
+    }
+
+    private static void silence(OperatedCluster cluster, int node, BooleanSupplier silent) {
+        cluster.replace(node, AdminClient.STATUS, honest -> (credential, call) -> silent.getAsBoolean()
+                ? Reply.Failure.of(ErrorCode.BAD_REQUEST, "paused")
+                : honest.call(credential, call));
+    }
+}
