@@ -2,7 +2,6 @@ package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.TableCheck;
@@ -29,6 +28,7 @@ public final class ReadBack {
     private final ShardObjects objects;
     private final Hash newest;
     private final long after;
+    private final long through;
     private final VolumeBuffer buffer;
     /** With a cache of its own, since a page that was read long ago proves nothing of the store. */
     private final PageReader pages;
@@ -36,16 +36,21 @@ public final class ReadBack {
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
     /** The one that is being read, unless as a {@link PurgedVolume}. */
     private @Nullable Base asWritten;
+    private Hash reached;
+    private boolean isBetweenVolumes;
 
     /**
-     * Of the volume of that base, and those before it that end past an index.
+     * Of the volumes with the entries after one index and through another, the last first.
      *
-     * @param newest a certified base at or after it, which proves what a purge may have taken
+     * @param base of the last of them, or a later one
+     * @param newest a certified base at or after that. Nothing else proves what a purge may have taken.
      */
-    public ReadBack(ShardObjects objects, Hash base, long after, Hash newest, VolumeBuffer buffer) {
+    public ReadBack(ShardObjects objects, Hash base, long after, long through, Hash newest, VolumeBuffer buffer) {
         this.newest = newest;
         this.objects = objects;
         this.after = after;
+        this.through = through;
+        reached = base;
         this.buffer = buffer;
         pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
         then(() -> plan(objects.base(base)));
@@ -53,6 +58,7 @@ public final class ReadBack {
 
     /** Returns whether all has been read. Throws {@link StoreException} if the replicas' copies must stay. */
     public boolean step() {
+        isBetweenVolumes = false;
         try {
             if (steps.element().getAsBoolean()) {
                 steps.remove();
@@ -69,6 +75,16 @@ public final class ReadBack {
         }
     }
 
+    /** The base from which another reading can go on. */
+    public Hash reached() {
+        return reached;
+    }
+
+    /** Whether nothing of that volume has been read yet. */
+    public boolean isBetweenVolumes() {
+        return isBetweenVolumes;
+    }
+
     private void then(Runnable step) {
         steps.add(() -> {
             step.run();
@@ -79,9 +95,14 @@ public final class ReadBack {
     private void plan(Base base) {
         Base before = ArchiveAudit.before(objects, base);
         TenantLayout layout = base.layout();
+        reached = base.digest();
+        long firstEntry = ArchiveAudit.firstAfter(before);
+        isBetweenVolumes = true;
         asWritten = base;
-        if (layout == null) {
-            planInLogOrder(base, ArchiveAudit.firstAfter(before));
+        if (firstEntry > through) {
+            asWritten = null;
+        } else if (layout == null) {
+            planInLogOrder(base, firstEntry);
         } else {
             List<PageRef> left = new ArrayList<>(layout.objects());
             steps.add(() -> readSome(left, layout));
@@ -92,10 +113,6 @@ public final class ReadBack {
     /** Returns false if no purge can have been over it. */
     private boolean planAsPurged(Base base) {
         Base known = objects.base(newest);
-        if (base.end().index() > known.sweptThrough()) {
-            // This replica may have been away. What the purge kept must still be there, and hash to this volume's chain.
-            known = PurgeMarks.newestBase(objects).map(objects::base).orElse(known);
-        }
         if (base.end().index() > known.sweptThrough()) {
             return false;
         }

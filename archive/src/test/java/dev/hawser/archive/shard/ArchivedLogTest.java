@@ -146,7 +146,7 @@ class ArchivedLogTest {
     }
 
     private void readBack(Hash newest) {
-        ReadBack all = new ReadBack(shard.objects, newest, 0, newest, new VolumeBuffer());
+        ReadBack all = new ReadBack(shard.objects, newest, 0, Long.MAX_VALUE, newest, new VolumeBuffer());
         for (boolean done = false; !done;) {
             done = all.step();
         }

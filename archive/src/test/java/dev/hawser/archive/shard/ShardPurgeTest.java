@@ -267,9 +267,7 @@ class ShardPurgeTest {
         removing.purge();
 
         readBack(early, shard.base.digest());
-        readBack(early, early);
-        removing.stored.keySet().removeIf(name -> name.contains("/begun/"));
-        assertThrows(StoreException.class, () -> readBack(early, early));
+        assertThrows(StoreException.class, () -> readBack(early, early), "the mark of a purge proves nothing");
         for (String edition : removing.editions()) {
             byte[] bytes = removing.stored.remove(edition);
             assertThrows(StoreException.class, () -> readBack(early, shard.base.digest()));
@@ -279,7 +277,7 @@ class ShardPurgeTest {
     }
 
     private void readBack(Hash base, Hash newest) {
-        ReadBack reading = new ReadBack(shard.objects, base, 0, newest, new VolumeBuffer());
+        ReadBack reading = new ReadBack(shard.objects, base, 0, Long.MAX_VALUE, newest, new VolumeBuffer());
         for (boolean done = false; !done;) {
             done = reading.step();
         }

@@ -104,7 +104,7 @@ public final class Archiver {
         directory = new DirectoryArchiver(shards, publisher, lanes.directory);
         scrubber = new Scrubber(shards, publisher, lostObjects, lanes.scrubs);
         trimming = new TrimSchedule(shards, proofs, publisher, lostObjects, scrubber, lanes);
-        wipe = new LocalWipe(shards, trimming);
+        wipe = new LocalWipe(shards, trimming, lanes.readBacks);
         cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
         outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
     }
@@ -481,7 +481,7 @@ public final class Archiver {
         return new ArchiveReport(shards.histories.health.trouble(), publisher.version(),
                 shards.all().stream().filter(shard -> led.containsKey(shard.id) && backlog(shard).look.after() >= 0)
                         .map(shard -> report(shard, backlog(shard))).toList(),
-                trimming.readBack.kept());
+                trimming.kept());
     }
 
     private ArchiveReport.Shard report(HostedShard shard, Unarchived backlog) {

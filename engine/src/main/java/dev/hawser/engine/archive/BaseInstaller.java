@@ -1,7 +1,6 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.LogResets;
-import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
@@ -9,6 +8,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.OverruledLogs;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
@@ -18,10 +18,12 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replicas their bases: to trim what they have, or to start past what they lack. Nothing else shortens a log. */
@@ -36,12 +39,14 @@ final class BaseInstaller {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Each base takes room, so on a full disk the next waits this long for the last to be written. */
     private static final int STUCK_SECONDS = 10;
+    private static final int FEW_BASES = 3;
 
     private final ShardSet set;
     private final Loop loop;
     private final Publisher publisher;
     private final LostObjects lostObjects;
     private final ReadBackIndex readBack;
+    private final LastReadings lastReadings;
     private final Lanes lanes;
     final PeerBases peers;
     private final Set<Integer> trimming = new HashSet<>();
@@ -50,6 +55,7 @@ final class BaseInstaller {
     /** The replicas that wait for a majority to confirm a base. */
     private final Set<HostedShard> confirming = new HashSet<>();
     private final Map<Integer, Long> retryAt = new HashMap<>();
+    private final Map<Integer, Integer> basesOnReserve = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
@@ -65,12 +71,14 @@ final class BaseInstaller {
     /** By shard, how far a replica was trimmed at the last sweep, if it has taken a base since. */
     private final Map<Integer, Long> unswept = new HashMap<>();
 
-    BaseInstaller(ShardSet set, Publisher publisher, LostObjects lostObjects, ReadBackIndex readBack, Lanes lanes) {
+    BaseInstaller(ShardSet set, Publisher publisher, LostObjects lostObjects, ReadBackIndex readBack,
+            LastReadings lastReadings, Lanes lanes) {
         this.set = set;
         loop = set.loop;
         this.publisher = publisher;
         this.lostObjects = lostObjects;
         this.readBack = readBack;
+        this.lastReadings = lastReadings;
         this.lanes = lanes;
         peers = new PeerBases(set);
         set.histories.headsBudget.review();
@@ -79,41 +87,95 @@ final class BaseInstaller {
                 .forEach(set.histories.damagedHeads::add);
     }
 
-    /** {@code through} ends a stored run that has been read back. If it is trimmed already, only the base is new. */
+    /** {@code through} ends a stored run that is certified. If it is trimmed already, only the base is new. */
     void trim(HostedShard shard, long through) {
-        RaftLog log = shard.replica.log();
-        ArchiveCertificate read = readBack.certificate(shard);
-        if (read == null || through > readBack.trimmableThrough(shard) || !publisher.isReady() || set.mustKeepLogs()
+        trim(shard, through, through);
+    }
+
+    /** It takes a few volumes at a time, and may go on to {@code most}. */
+    void trim(HostedShard shard, long wanted, long most) {
+        ArchiveCertificate newest = readBack.newest(shard);
+        if (newest == null || !publisher.isReady() || set.mustKeepLogs()
                 || loop.now() - retryAt.getOrDefault(shard.id, loop.now()) < 0 || !trimming.add(shard.id)) {
             return;
         }
-        StoredBase own = loop.store.trims().base(shard.id);
-        // An earlier release took the newest base, which may still be ahead.
-        ArchiveCertificate certificate = own != null && own.certificate().through() > read.through()
-                ? own.certificate()
-                : read;
-        HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), () -> {
-            if (own != null && own.certificate().through() >= read.through()) {
-                return own.base();
-            }
-            Base base = set.histories.objects(shard.id).base(certificate.statement().base());
-            publisher.publish(certificate);
-            return base;
-        }, keptNow(shard));
-        Supplier<@Nullable Base> job = lostObjects.watching(shard.id, copy, certificate::through);
+        Trim trim = new Trim(shard, newest, wanted, most);
+        HeadsCopy copy = new HeadsCopy(set.histories, loop.store.trims(), trim, keptNow(shard));
+        Supplier<@Nullable Base> job = lostObjects.watching(shard.id, copy, trim::place);
         start(lanes.trims, held != null, shard, copy, job, base -> {
             trimming.remove(shard.id);
             if (base == null) {
                 retryAt.put(shard.id, loop.now() + RETRY_NANOS);
-                return;
-            }
-            LogPosition trimmed = trimmedAfter(shard, base, through);
-            // The archive may have moved meanwhile.
-            if (trimmed != null && through <= readBack.trimmableThrough(shard)
-                    && base.end().index() <= shard.committed() && log.holds(base.end())) {
-                rebase(new StoredBase(certificate, base, trimmed));
+            } else if (trim.finish(base) && trim.reading.readThrough() < Math.min(wanted, newest.through())) {
+                trim(shard, wanted, most);
             }
         });
+    }
+
+    /** Reads back what is to go, and then gives the base to trim under. It is made and finished on the loop. */
+    private final class Trim implements Supplier<@Nullable Base> {
+        private final HostedShard shard;
+        private final @Nullable ArchiveLocation store = loop.directory.archive();
+        private final @Nullable StoredBase own;
+        private final @Nullable ArchiveCertificate atIndex;
+        private final TrimReading reading;
+        private @Nullable ArchiveCertificate certificate;
+
+        Trim(HostedShard shard, ArchiveCertificate newest, long wanted, long most) {
+            this.shard = shard;
+            own = loop.store.trims().base(shard.id);
+            atIndex = readBack.certificate(shard);
+            reading = new TrimReading(readBack.shared, new Certified(newest, shard.committed()),
+                    loop.store.trims().trimmed(shard.id), wanted, most);
+        }
+
+        @Override
+        public @Nullable Base get() {
+            if (!reading.step()) {
+                return null;
+            }
+            Certified read = reading.read();
+            // An earlier release took the newest base, which may still be ahead.
+            ArchiveCertificate latest = Stream
+                    .of(own == null ? null : own.certificate(), atIndex, read == null ? null : read.certificate())
+                    .filter(Objects::nonNull).max(Comparator.comparingLong(ArchiveCertificate::through)).orElseThrow();
+            certificate = latest;
+            if (own != null && own.certificate().through() == latest.through()) {
+                return own.base();
+            }
+            Base base = set.histories.objects(shard.id).base(latest.statement().base());
+            publisher.publish(latest);
+            return base;
+        }
+
+        /** An entry of the volume that it is at. */
+        long place() {
+            return certificate == null ? reading.readThrough() + 1 : certificate.through();
+        }
+
+        boolean finish(Base base) {
+            LogPosition trimmed = trimmedAfter(shard, base, reading.through());
+            if (trimmed == null || set.mustKeepLogs() || !Objects.equals(store, loop.directory.archive())
+                    || base.end().index() > shard.committed() || !shard.replica.log().holds(base.end())) {
+                return false;
+            }
+            Certified read = reading.read();
+            if (read != null) {
+                readBack.onRead(shard, read);
+            }
+            spareTheReserve(shard);
+            rebase(new StoredBase(Objects.requireNonNull(certificate), base, trimmed));
+            return true;
+        }
+    }
+
+    /** Compaction needs the same reserve. So once a few bases have freed nothing, more certificates gather before the next. */
+    private void spareTheReserve(HostedShard shard) {
+        if (loop.store.health() == Store.Health.OK || loop.store.spareBytes() > 0) {
+            basesOnReserve.remove(shard.id);
+        } else if (basesOnReserve.merge(shard.id, 1, Integer::sum) >= FEW_BASES) {
+            retryAt.put(shard.id, loop.now() + TimeUnit.SECONDS.toNanos(STUCK_SECONDS));
+        }
     }
 
     /** Null if the replica is already as far on. */
@@ -154,6 +216,10 @@ final class BaseInstaller {
         if (!LogResets.mayStartFrom(replica, end) || confirming.contains(shard)) {
             return;
         }
+        BooleanSupplier isSpare = () -> lastReadings.mayStartFrom(shard, certificate,
+                () -> startFrom(shard, certificate, inForce, confirmed));
+        // The heads may take longer to come than a reading is good for.
+        LogPosition spareAt = isSpare.getAsBoolean() ? replica.log().last() : null;
         BaseDescent descent = new BaseDescent(replica.log());
         Consumer<Base> start = base -> {
             if (shard.isDropped() || !base.end().equals(end) || !LogResets.mayStartFrom(replica, end)
@@ -171,7 +237,8 @@ final class BaseInstaller {
                 new OverruledLogs(set).setAside(shard, 0, set::replaceWithEmpty);
                 return;
             }
-            if (readBack.mayGiveUpLog(shard, true)) {
+            boolean isEmpty = replica.log().last().index() == loop.store.trims().trimmed(shard.id);
+            if ((isEmpty || !set.mustKeepLogs()) && (replica.log().last().equals(spareAt) || isSpare.getAsBoolean())) {
                 LogResets.startFrom(replica, base, () -> rebase(new StoredBase(certificate, base, end)));
                 readBack.onStartFrom(shard);
             }

@@ -62,7 +62,6 @@ final class BaseOffers {
         boolean ownBase = askedAt.containsKey(new Asker(id, backlog.node()));
         ArchiveCertificate read = readBack.certificate(shard);
         ArchiveCertificate certificate = read != null && committedIsNewest && !ownBase ? read : stored.certificate();
-        readBack.tellOfTrim(shard, backlog.node(), stored);
         scrubber.onOffer(certificate.statement());
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
             set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));

@@ -3,11 +3,14 @@ package dev.hawser.engine.archive;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,10 +37,14 @@ public final class LocalWipe {
     private final BaseInstaller installer;
     /** By shard, the last entry that must go. A restart forgets it, and the purge asks again. */
     private final Map<Integer, Long> wanted = new TreeMap<>();
+    private final Lane lane;
+    /** By shard, the end of the last certified base that was looked at for a sweep. */
+    private final Map<Integer, Long> lookedAt = new HashMap<>();
     private Set<Integer> ready = Set.of();
     private long readySince;
 
-    LocalWipe(ShardSet set, TrimSchedule trimming) {
+    LocalWipe(ShardSet set, TrimSchedule trimming, Lane lane) {
+        this.lane = lane;
         this.set = set;
         loop = set.loop;
         readBack = trimming.readBack;
@@ -100,11 +107,32 @@ public final class LocalWipe {
         }
     }
 
-    /** Only a purge has a base swept. So a node that was away, or whose disk was put back, needs no telling once it has that base. */
+    /** Only a purge has a base swept. So a node that was away, or whose disk was put back, needs no telling once it has the certificate. */
     private void followSweep(HostedShard shard) {
         StoredBase own = loop.store.trims().base(shard.id);
-        if (own != null && own.base().sweptThrough() > 0) {
-            wanted.merge(shard.id, own.base().sweptThrough(), Math::max);
+        if (own != null) {
+            follow(own.base());
+        }
+        ArchiveCertificate newest = readBack.newest(shard);
+        if (newest != null
+                && newest.through() > lookedAt.getOrDefault(shard.id, own == null ? 0 : own.certificate().through())
+                && loop.store.rulings(shard.id).lastRemoval() > (own == null ? 0 : own.base().sweptThrough())) {
+            lookedAt.put(shard.id, newest.through());
+            lane.run(shard.id, Urgency.REDUNDANCY,
+                    () -> set.histories.objects(shard.id).base(newest.statement().base()),
+                    base -> {
+                        if (base == null) {
+                            lookedAt.remove(shard.id);
+                        } else {
+                            follow(base);
+                        }
+                    });
+        }
+    }
+
+    private void follow(Base base) {
+        if (base.sweptThrough() > 0) {
+            wanted.merge(base.shard(), base.sweptThrough(), Math::max);
         }
     }
 
@@ -126,8 +154,11 @@ public final class LocalWipe {
     private void trim(HostedShard shard) {
         long end = isArchived(shard) ? runEnd(shard.id) : 0;
         if (end > 0) {
-            readBack.wantToTrim(shard, end);
-            installer.trim(shard, end);
+            // A purge deletes the heads of every earlier base, so each step of the trim needs the last one.
+            readBack.want(shard, end);
+            if (readBack.through(shard) >= end) {
+                installer.trim(shard, end);
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +36,7 @@ final class LostObjects {
         this.proofs = proofs;
         this.publisher = publisher;
         this.lane = lane;
-        set.histories.tellOfLosses((lost, shard) -> loop.post(() -> start(readersRetryAt, shard, lost, 0)));
+        set.histories.tellOfLosses((lost, shard) -> loop.post(() -> start(readersRetryAt, shard, lost, 0, null)));
     }
 
     /**
@@ -44,6 +45,16 @@ final class LostObjects {
      * @param place gives an entry of the volume that the step was reading, or 0
      */
     <T> Supplier<@Nullable T> watching(int shard, Supplier<@Nullable T> step, LongSupplier place) {
+        return watching(shard, step, place, () -> null);
+    }
+
+    /** The same with the certified base of that volume, which this log may never have heard of. */
+    <T> Supplier<@Nullable T> watchingVolume(int shard, Supplier<@Nullable T> step, Supplier<@Nullable Hash> base) {
+        return watching(shard, step, () -> 0, base);
+    }
+
+    private <T> Supplier<@Nullable T> watching(int shard, Supplier<@Nullable T> step, LongSupplier place,
+            Supplier<@Nullable Hash> base) {
         return () -> {
             try {
                 return step.get();
@@ -51,24 +62,25 @@ final class LostObjects {
                 String lost = failure.missingName();
                 if (lost != null) {
                     long entry = place.getAsLong();
-                    loop.post(() -> start(workRetryAt, shard, lost, entry));
+                    Hash volume = base.get();
+                    loop.post(() -> start(workRetryAt, shard, lost, entry, volume));
                 }
                 throw failure;
             }
         };
     }
 
-    private void start(Map<Integer, Long> retryAt, int id, String lost, long entry) {
+    private void start(Map<Integer, Long> retryAt, int id, String lost, long entry, @Nullable Hash volume) {
         HostedShard shard = set.get(id) != null ? set.get(id) : set.former.get(id);
         ArchiveCertificate newest = shard == null ? null : shard.replica.log().archived();
-        if (shard == null || newest == null || !publisher.isReady()
+        if (shard == null || (newest == null && volume == null) || !publisher.isReady()
                 || loop.now() - retryAt.getOrDefault(id, loop.now()) < 0) {
             return;
         }
         retryAt.put(id, loop.now() + Long.MAX_VALUE / 2);
         lane.run(id, Urgency.REDUNDANCY,
                 new VolumeRebuild(loop, proofs, publisher, set.histories.objects(id),
-                        new Certified(newest, shard.committed()), lost, entry),
+                        newest == null ? null : new Certified(newest, shard.committed()), lost, entry, volume),
                 () -> !shard.isDropped(), wrote -> {
                     boolean mended = Boolean.TRUE.equals(wrote);
                     retryAt.put(id, loop.now() + (mended ? 0 : RETRY_NANOS));

@@ -1,12 +1,10 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.directory.Build;
-import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -16,19 +14,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far each shard has been read back from the archive. Nobody trims or skips past that index, so every member keeps all that
- * follows it. It follows a minute or two behind the certificates, so that a new member has little to copy. Days may pass until a copy is
- * given up, by a trim, a skip or a move, and its volumes are then read once more. On the loop. See {@code journal/read-back-index.md}.
+ * How far each shard has been read back from the archive, by any member. Nobody skips past that index, so every member keeps all that
+ * follows it. It follows a minute or two behind the certificates, so that a new member has little to copy. No copy is given up on it: that takes
+ * a {@link TrimReading} or one of the {@link LastReadings}. On the loop. See {@code journal/read-back-index.md}.
  */
 final class ReadBackIndex {
     /** A store that loses its last writes has done so by then. */
     private static final long SETTLE_NANOS = TimeUnit.MINUTES.toNanos(1);
-    /** A reading is good for a trim for between one and two of these. By then the index has also been made durable. */
+    /** The index is made durable this often. */
     private static final long PERIOD_NANOS = TimeUnit.MINUTES.toNanos(30);
 
     private static final class State {
@@ -39,32 +35,24 @@ final class ReadBackIndex {
         /** What was certified a while ago, and when that is due to be read. */
         long settling;
         long settledAt;
-        /** The index when the last period began, and when this one did. */
-        long staleThrough;
+        /** The index when this period began. */
         long ageingThrough;
         long periodEndsAt;
-        /** The last certified entry here, once a member that is further on has trimmed past it on readings that leave no gap. */
-        long overtakenThrough;
     }
 
-    private final ShardSet set;
     private final Loop loop;
-    private final ReadBackPass first;
-    private final ReadBackPass second;
+    final ReadBackPass.Shared shared;
+    private final ReadBackPass pass;
     private final Map<HostedShard, State> byShard = new LinkedHashMap<>();
     /** The place that the readings in memory are of. */
     private @Nullable ArchiveLocation store;
 
-    /** @param onReached hears of a shard that has been read as far as was needed */
-    ReadBackIndex(ShardSet set, LostObjects lostObjects, Lane lane, Consumer<HostedShard> onReached) {
-        this.set = set;
+    ReadBackIndex(ShardSet set, LostObjects lostObjects, Lane lane) {
         loop = set.loop;
         store = loop.directory.archive();
-        ReadBackPass.Shared shared = new ReadBackPass.Shared(set, lostObjects, lane, this::newest, () -> store,
-                onReached,
+        shared = new ReadBackPass.Shared(set, lostObjects, lane, this::newest, () -> store,
                 new ConcurrentLinkedQueue<>());
-        first = new ReadBackPass(shared, false, this::durableThrough);
-        second = new ReadBackPass(shared, true, shard -> loop.store.trims().trimmed(shard.id));
+        pass = new ReadBackPass(shared, this::durableThrough);
     }
 
     private State state(HostedShard shard) {
@@ -72,8 +60,7 @@ final class ReadBackIndex {
             State fresh = new State();
             StoredBase stored = loop.store.trims().base(shard.id);
             fresh.unknownThrough = stored == null || isReadBack(stored.base()) ? 0 : stored.trimmed().index();
-            fresh.staleThrough = durableThrough(shard);
-            fresh.ageingThrough = fresh.staleThrough;
+            fresh.ageingThrough = durableThrough(shard);
             fresh.settledAt = loop.now();
             // Spread out, since each shard then writes a base.
             fresh.periodEndsAt = loop.now() + PERIOD_NANOS - TimeUnit.SECONDS.toNanos(shard.id % 1000);
@@ -99,63 +86,11 @@ final class ReadBackIndex {
     /** The certificate that ends at the index, or null if there is none to trim under or to offer. */
     @Nullable
     ArchiveCertificate certificate(HostedShard shard) {
-        return later(shard, durable(shard), first.certificate(shard));
+        return later(shard, durable(shard), pass.certificate(shard));
     }
 
     long through(HostedShard shard) {
-        return first.through(shard);
-    }
-
-    /** How far it has been read lately enough for a copy to be given up. */
-    long trimmableThrough(HostedShard shard) {
-        if (hasMoved()) {
-            return loop.store.trims().trimmed(shard.id);
-        }
-        long again = second.through(shard);
-        return again < state(shard).staleThrough ? again : through(shard);
-    }
-
-    /**
-     * Whether the replica may give up its whole log, for a base or after a move. That takes what a trim of all its certified entries
-     * would take. If not, it has them read, so ask again. Below level 4 the leader decides instead ({@link EarlierSkips}).
-     *
-     * @param isNeeded whether the shard waits for this replica
-     */
-    boolean mayGiveUpLog(HostedShard shard, boolean isNeeded) {
-        long certified = TrimSchedule.certified(shard);
-        if (loop.directory.level() < Build.FOURTH_LEVEL || certified <= spareThrough(shard)) {
-            return true;
-        }
-        wantLately(shard, certified, isNeeded);
-        return false;
-    }
-
-    private long spareThrough(HostedShard shard) {
-        return Math.max(Math.max(loop.store.trims().trimmed(shard.id), trimmableThrough(shard)),
-                hasMoved() ? 0 : state(shard).overtakenThrough);
-    }
-
-    /** For the commands that let a node go, which gives up all its logs. */
-    KeptLogs kept() {
-        if (loop.directory.archive() == null || loop.directory.level() < Build.FOURTH_LEVEL) {
-            return KeptLogs.NONE;
-        }
-        return KeptLogs.of(Stream.concat(set.all().stream(), set.former.all().stream())
-                .filter(shard -> shard.id != Shards.DIRECTORY).map(this::kept));
-    }
-
-    private KeptLogs.Log kept(HostedShard shard) {
-        long trimmed = loop.store.trims().trimmed(shard.id);
-        // It will read everything again once it has left.
-        boolean isLeaving = shard.equals(set.get(shard.id))
-                && !loop.directory.topology().placement(shard.id).target().contains(loop.self());
-        return new KeptLogs.Log(shard.id, trimmed, isLeaving ? trimmed : spareThrough(shard),
-                TrimSchedule.certified(shard), shard.committed());
-    }
-
-    /** Spares a member that is behind this replica's trim the readings that the trim took, which an outage would not allow. */
-    void tellOfTrim(HostedShard shard, int node, StoredBase own) {
-        second.tell(shard, node, own.trimmed());
+        return pass.through(shard);
     }
 
     /** Whether a restart would lose over a period's reading, unless the replica takes the base at the index. */
@@ -189,34 +124,23 @@ final class ReadBackIndex {
     /** Once the replica has given its log up for a base. */
     void onStartFrom(HostedShard shard) {
         byShard.remove(shard);
-        first.forget(shard::equals);
-        second.forget(shard::equals);
+        pass.forget(shard::equals);
     }
 
     /** Has the index brought up to a certified entry. */
     void want(HostedShard shard, long entry) {
-        first.want(shard, entry, true);
+        pass.want(shard, entry, true);
     }
 
-    /** The same for {@link #trimmableThrough}. */
-    void wantToTrim(HostedShard shard, long entry) {
-        wantLately(shard, entry, true);
-    }
-
-    private void wantLately(HostedShard shard, long entry, boolean isNeeded) {
-        second.want(shard, Math.min(entry, state(shard).staleThrough), isNeeded);
-        first.want(shard, entry, isNeeded);
+    /** This node has read all from its trim through that volume. */
+    void onRead(HostedShard shard, Certified read) {
+        pass.onRead(shard, read);
     }
 
     void onNews(HostedShard shard, Message.ReadBack news) {
-        if (!news.store().equals(store)) {
-            return;
+        if (news.store().equals(store)) {
+            pass.onNews(shard, news);
         }
-        long certified = TrimSchedule.certified(shard);
-        if (news.again() && news.end().index() > certified && news.after() <= trimmableThrough(shard)) {
-            state(shard).overtakenThrough = certified;
-        }
-        (news.again() ? second : first).onNews(shard, news);
     }
 
     private boolean hasMoved() {
@@ -226,13 +150,8 @@ final class ReadBackIndex {
     /** What was read in the old place says nothing of the new one. The durable index stays, since no copy is given up on that alone. */
     private void archiveMoved() {
         store = loop.directory.archive();
-        first.forget(_ -> true);
-        second.forget(_ -> true);
-        byShard.forEach((shard, state) -> {
-            state.staleThrough = durableThrough(shard);
-            state.ageingThrough = state.staleThrough;
-            state.overtakenThrough = 0;
-        });
+        pass.forget(_ -> true);
+        byShard.forEach((shard, state) -> state.ageingThrough = durableThrough(shard));
     }
 
     void eachSecond() {
@@ -241,21 +160,19 @@ final class ReadBackIndex {
             archiveMoved();
         }
         byShard.forEach(this::age);
-        first.eachSecond();
-        second.eachSecond();
+        pass.eachSecond();
     }
 
     private void age(HostedShard shard, State state) {
         if (loop.now() - state.settledAt >= 0) {
             // Until a shard is trimmed, its new members copy all of it anyway.
             if (loop.directory.level() >= Build.FOURTH_LEVEL && loop.store.trims().base(shard.id) != null) {
-                first.want(shard, state.settling, false);
+                pass.want(shard, state.settling, false);
             }
             state.settling = TrimSchedule.certified(shard);
             state.settledAt = loop.now() + SETTLE_NANOS;
         }
         if (loop.now() - state.periodEndsAt >= 0) {
-            state.staleThrough = state.ageingThrough;
             state.ageingThrough = through(shard);
             state.periodEndsAt = loop.now() + PERIOD_NANOS;
         }

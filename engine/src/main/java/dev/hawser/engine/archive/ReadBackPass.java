@@ -1,6 +1,5 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.archive.shard.ReadBack;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
@@ -11,14 +10,11 @@ import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
-import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.Store;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,15 +29,15 @@ final class ReadBackPass {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /**
-     * What a node's passes have in common.
+     * What a node's readings have in common.
      *
      * @param newest gives the certificate past which a shard cannot be read
      * @param store gives the place that the readings are of
-     * @param buffers of readings that have ended well, so no more than the lane runs at once
+     * @param buffers of readings that have ended well, so no more than run at once
      */
     record Shared(ShardSet set, LostObjects lostObjects, Lane lane,
             Function<HostedShard, @Nullable ArchiveCertificate> newest,
-            Supplier<@Nullable ArchiveLocation> store, Consumer<HostedShard> onReached, Queue<VolumeBuffer> buffers) {}
+            Supplier<@Nullable ArchiveLocation> store, Queue<VolumeBuffer> buffers) {}
 
     private static final class Progress {
         /** This process knows that all after this entry has been read, through the end of {@link #read}. */
@@ -49,7 +45,7 @@ final class ReadBackPass {
         @Nullable
         Certified read;
         long wanted;
-        /** The part of that which a trim or a member waits for. */
+        /** The part of that which a purge or a member waits for. */
         long needed;
         long startAt;
         boolean running;
@@ -62,19 +58,14 @@ final class ReadBackPass {
     private final Shared shared;
     private final ShardSet set;
     private final Loop loop;
-    private final boolean again;
     private final ToLongFunction<HostedShard> floor;
     private final Map<HostedShard, Progress> byShard = new LinkedHashMap<>();
 
-    /**
-     * @param again as in its {@link Message.ReadBack}
-     * @param floor gives the last entry that needs no reading
-     */
-    ReadBackPass(Shared shared, boolean again, ToLongFunction<HostedShard> floor) {
+    /** @param floor gives the last entry that needs no reading */
+    ReadBackPass(Shared shared, ToLongFunction<HostedShard> floor) {
         this.shared = shared;
         set = shared.set;
         loop = set.loop;
-        this.again = again;
         this.floor = floor;
     }
 
@@ -124,7 +115,7 @@ final class ReadBackPass {
             return;
         }
         progress.running = true;
-        Reading reading = new Reading(new Certified(newest, shard.committed()), after, searchAfter(progress));
+        NextVolume reading = new NextVolume(shared, new Certified(newest, shard.committed()), after, progress.read);
         shared.lane.<Certified>run(shard.id, progress.needed > after ? Urgency.ARCHIVE : Urgency.MOVE,
                 shared.lostObjects.<Certified>watching(shard.id, reading, () -> after + 1),
                 () -> !shard.isDropped() && progress.equals(byShard.get(shard)), read -> {
@@ -136,22 +127,30 @@ final class ReadBackPass {
     }
 
     private void onRead(HostedShard shard, Progress progress, @Nullable Certified read, long after) {
-        if (read != null && advance(shard, progress, read)) {
-            shard.replica.log().configuration().members()
-                    .forEach(member -> tell(shard, member.node(), read.certificate().statement().end()));
-        } else if (through(shard) == after) {
+        if (read != null) {
+            onRead(shard, read);
+        }
+        if (through(shard) == after) {
             progress.startAt = loop.now() + RETRY_NANOS;
         }
         proceed(shard, progress);
     }
 
+    /** This node has read a volume, and none before it is unread. */
+    void onRead(HostedShard shard, Certified read) {
+        if (advance(shard, progress(shard), read)) {
+            shard.replica.log().configuration().members()
+                    .forEach(member -> tell(shard, member.node(), read.certificate().statement().end()));
+        }
+    }
+
     /** Says that all has been read from where this process began, through {@code end}. */
-    void tell(HostedShard shard, int node, LogPosition end) {
+    private void tell(HostedShard shard, int node, LogPosition end) {
         ArchiveLocation store = shared.store.get();
         long after = progress(shard).after;
         if (store != null && isShared() && node != loop.self() && after < end.index()
                 && shard.equals(set.get(shard.id))) {
-            set.host.send(node, new Message.ReadBack(shard.id, store, again, after, end));
+            set.host.send(node, new Message.ReadBack(shard.id, store, false, after, end));
         }
     }
 
@@ -190,42 +189,7 @@ final class ReadBackPass {
             return false;
         }
         progress.read = read;
-        if (before < progress.needed && progress.needed <= end.index()) {
-            shared.onReached.accept(shard);
-        }
         return true;
-    }
-
-    /** Reads the next volume, or the next few if this log does not give the next one's certificate. */
-    private final class Reading implements Supplier<@Nullable Certified> {
-        private final Certified newest;
-        private final long after;
-        private final long searched;
-        private @Nullable Certified target;
-        private @Nullable ReadBack volumes;
-        private VolumeBuffer buffer = new VolumeBuffer();
-
-        Reading(Certified newest, long after, long searched) {
-            this.newest = newest;
-            this.after = after;
-            this.searched = searched;
-        }
-
-        @Override
-        public @Nullable Certified get() {
-            if (volumes == null) {
-                target = newest.firstSoundThrough(loop.store, after + 1, searched);
-                ArchiveStatement statement = target.certificate().statement();
-                buffer = Objects.requireNonNullElse(shared.buffers.poll(), buffer);
-                volumes = new ReadBack(set.histories.objects(statement.shard()), statement.base(), after,
-                        newest.certificate().statement().base(), buffer);
-            }
-            if (!volumes.step()) {
-                return null;
-            }
-            shared.buffers.add(buffer);
-            return target;
-        }
     }
 
     void forget(Predicate<HostedShard> shards) {

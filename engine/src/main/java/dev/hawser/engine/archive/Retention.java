@@ -21,6 +21,8 @@ record Retention(long bytes, long sinceMillis) {
     private static final int GIVEN_UP_FOR_EXCESS = 5;
     /** Each trim writes a base, so it takes this part of what is kept at once. */
     private static final int STEPS = 16;
+    /** A volume is read back for each trim that takes some of it, so a trim goes on to its end by up to this part of what is kept. */
+    private static final int LONGEST_STEP = 4;
 
     static Retention of(Loop loop, HeadsBudget heads) throws IOException {
         long room = mostKept(loop.store.trims().roomBytes(), loop.store.trims().logBytes());
@@ -37,12 +39,12 @@ record Retention(long bytes, long sinceMillis) {
 
     /**
      * @param wanted the end of a stored run that is certified and need not be kept, or 0
-     * @param trimTo the same, of one that has also been read back
+     * @param most how far a trim may go, if the same volume reaches there
      * @param overdue whether entries that are not certified are as old, and so hold on to their segments
      */
-    record Verdict(long wanted, long trimTo, boolean overdue) {}
+    record Verdict(long wanted, long most, boolean overdue) {}
 
-    Verdict judge(Store store, int shard, long certified, long readBack) {
+    Verdict judge(Store store, int shard, long certified) {
         Trims trims = store.trims();
         long trimmed = trims.trimmed(shard);
         long old = trims.lastOlderThan(shard, bytes) > trimmed
@@ -52,7 +54,8 @@ record Retention(long bytes, long sinceMillis) {
             old = lastBefore(store, shard, old, certified, sinceMillis);
         }
         long wanted = runEndBy(store, shard, Math.min(old, certified));
-        return new Verdict(wanted, wanted <= readBack ? wanted : runEndBy(store, shard, readBack),
+        return new Verdict(wanted,
+                wanted == 0 ? 0 : Math.max(wanted, trims.lastOlderThan(shard, bytes - bytes / LONGEST_STEP)),
                 firstEvent(store, shard, certified + 1, old) != 0);
     }
 
@@ -90,7 +93,7 @@ record Retention(long bytes, long sinceMillis) {
     }
 
     /** A record is kept or given up whole. Returns 0 if no stored run ends by that index. */
-    private static long runEndBy(Store store, int shard, long index) {
+    static long runEndBy(Store store, int shard, long index) {
         Store.Span span = store.span(shard, index);
         long end = span == null ? 0 : span.last() == index ? index : span.first() - 1;
         return end > store.trims().trimmed(shard) ? end : 0;

@@ -1,6 +1,8 @@
 package dev.hawser.engine.archive;
 
 import dev.hawser.consensus.DiskSpace;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -24,17 +26,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Decides when each of a node's replicas is trimmed, or starts from a base. See {@code docs/internals/archive.md}. */
 final class TrimSchedule {
     private static final int SHARDS_A_SECOND = 256;
 
-    private record Asked(HostedShard shard, long certified, long readBack) {}
+    private record Asked(HostedShard shard, long certified) {}
 
     private final ShardSet set;
     private final Loop loop;
     final BaseInstaller installer;
     final ReadBackIndex readBack;
+    private final LastReadings lastReadings;
     final BaseOffers offers;
     final EarlierSkips earlierSkips;
     private final ArchiveReserve reserve;
@@ -50,13 +54,14 @@ final class TrimSchedule {
             Lanes lanes) {
         this.set = set;
         loop = set.loop;
-        readBack = new ReadBackIndex(set, lostObjects, lanes.readBacks, shard -> consider(List.of(shard), () -> {}));
-        installer = new BaseInstaller(set, publisher, lostObjects, readBack, lanes);
+        readBack = new ReadBackIndex(set, lostObjects, lanes.readBacks);
+        lastReadings = new LastReadings(proofs, publisher, readBack.shared);
+        installer = new BaseInstaller(set, publisher, lostObjects, readBack, lastReadings, lanes);
         earlierSkips = new EarlierSkips(set, readBack);
         offers = new BaseOffers(set, proofs, readBack, earlierSkips, scrubber);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, earlierSkips::allowMove);
-        set.former.deleteOnlyIf(shard -> readBack.mayGiveUpLog(shard, false));
+        set.former.deleteOnlyIf(lastReadings::isArchived);
         set.repairs.tell(this::onDamage);
     }
 
@@ -98,6 +103,7 @@ final class TrimSchedule {
 
     void eachSecond() {
         readBack.eachSecond();
+        lastReadings.eachSecond();
         earlierSkips.eachSecond();
         offers.eachSecond();
         reserve.eachSecond();
@@ -123,7 +129,7 @@ final class TrimSchedule {
 
     private void consider(List<HostedShard> shards, Runnable judged) {
         List<Asked> asked = shards.stream().filter(shard -> shard.equals(set.get(shard.id)))
-                .map(shard -> new Asked(shard, trimmable(shard), readBack.trimmableThrough(shard)))
+                .map(shard -> new Asked(shard, trimmable(shard)))
                 .toList();
         loop.offload(Urgency.ARCHIVE, () -> judge(asked), verdicts -> {
             judged.run();
@@ -137,7 +143,7 @@ final class TrimSchedule {
             Retention retention = Retention.of(loop, set.histories.headsBudget);
             for (Asked each : asked) {
                 try {
-                    verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified, each.readBack));
+                    verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified));
                 } catch (DamagedException damage) {
                     set.repairs.found(damage);
                 }
@@ -152,15 +158,25 @@ final class TrimSchedule {
         overdue.set(asked.shard.id, verdict.overdue());
         if (asked.shard.isDropped()) {
             return;
-        } else if (verdict.wanted() == 0) {
-            trimmedUnder.put(asked.shard.id, asked.certified);
         }
-        readBack.wantToTrim(asked.shard, verdict.wanted());
-        if (verdict.trimTo() == 0) {
+        if (verdict.wanted() == 0) {
+            trimmedUnder.put(asked.shard.id, asked.certified);
             renewBase(asked.shard);
         } else {
-            installer.trim(asked.shard, verdict.trimTo());
+            installer.trim(asked.shard, verdict.wanted(), verdict.most());
         }
+    }
+
+    /** For the commands that let a node go, which gives up all its logs. No reading counts for that, since none is made just then. */
+    KeptLogs kept() {
+        if (loop.directory.archive() == null || loop.directory.level() < Build.FOURTH_LEVEL) {
+            return KeptLogs.NONE;
+        }
+        return KeptLogs.of(Stream.concat(set.all().stream(), set.former.all().stream())
+                .filter(shard -> shard.id != Shards.DIRECTORY).map(shard -> {
+                    long trimmed = loop.store.trims().trimmed(shard.id);
+                    return new KeptLogs.Log(shard.id, trimmed, trimmed, certified(shard), shard.committed());
+                }));
     }
 
     /**
@@ -207,7 +223,6 @@ final class TrimSchedule {
     private void onDamage(HostedShard shard, long index) {
         Store.Span span = index <= certified(shard) ? loop.store.span(shard.id, index) : null;
         if (span != null) {
-            readBack.wantToTrim(shard, span.last());
             installer.trim(shard, span.last());
         }
     }

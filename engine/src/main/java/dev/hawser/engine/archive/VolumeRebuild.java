@@ -41,9 +41,10 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     private final Proofs proofs;
     private final Publisher publisher;
     private final ShardObjects objects;
-    private final Certified newest;
+    private final @Nullable Certified newest;
     private final String lost;
     private final long entry;
+    private final @Nullable Hash reading;
     /** The oldest first. */
     private final ArrayDeque<Target> todo = new ArrayDeque<>();
     private final VolumeBuffer buffer = new VolumeBuffer();
@@ -72,9 +73,12 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         }
     }
 
-    /** @param entry of the volume that was being read when the object was missed, or 0 */
-    VolumeRebuild(Loop loop, Proofs proofs, Publisher publisher, ShardObjects objects, Certified newest, String lost,
-            long entry) {
+    /**
+     * @param entry of the volume that was being read when the object was missed, or 0
+     * @param reading the certified base of that volume, if it is known
+     */
+    VolumeRebuild(Loop loop, Proofs proofs, Publisher publisher, ShardObjects objects, @Nullable Certified newest,
+            String lost, long entry, @Nullable Hash reading) {
         this.loop = loop;
         this.proofs = proofs;
         this.publisher = publisher;
@@ -82,6 +86,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         this.newest = newest;
         this.lost = lost;
         this.entry = entry;
+        this.reading = reading;
     }
 
     @Override
@@ -123,6 +128,19 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
 
     /** The base with which the lost object was written. */
     private @Nullable Target owner() {
+        Hash lostBase = objects.parseBase(lost);
+        if (reading != null && lostBase == null) {
+            return Target.of(objects.base(reading));
+        }
+        for (Certified each = newest; reading != null && each != null; each = each.before(loop.store)) {
+            if (each.certificate().statement().base().equals(lostBase)) {
+                return Target.of(each);
+            }
+        }
+        return newest == null ? null : ownerUnder(newest);
+    }
+
+    private @Nullable Target ownerUnder(Certified newest) {
         Base base = unlessLost(() -> objects.base(newest.certificate().statement().base()));
         newestBase = base;
         if (base == null) {
@@ -181,7 +199,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             return certified;
         }
         Volume volume = Volume.empty(true, buffer);
-        if (!cut(log, first, volume)) {
+        // A log that ends inside the volume may still have all the events of the missing objects.
+        if (!cut(log, first, volume) && (certified == null || log.from(first) == null)) {
             return null;
         } else if (certified == null) {
             return volume.upload(keptIn(draft), volume.usualAttempt(target.previous, guess == Guess.SWEPT));

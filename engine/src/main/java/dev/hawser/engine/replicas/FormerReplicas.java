@@ -9,11 +9,11 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.HistoryAnswer;
 import dev.hawser.peer.message.Message.HistoryAnswer.Hold;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * is asked for the shard's history, and what that may lack is set aside. It may also be the last sound copy of a volume, so it waits for a read-back too.
  */
 public final class FormerReplicas {
+    /** It is asked until it passes. */
+    public interface ArchiveTest {
+        /** Whether the archive of a history has just given back a replica's entries through an index. */
+        boolean has(HostedShard shard, long through, Id128 history);
+    }
+
     private record Question(long id, long askedAt) {}
 
     private final ShardSet shards;
@@ -31,7 +37,9 @@ public final class FormerReplicas {
     /** Those that are being set aside are halted. */
     private final Map<Integer, HostedShard> kept = new TreeMap<>();
     private final Map<Integer, Question> questions = new TreeMap<>();
-    private Predicate<HostedShard> isReadBack = _ -> false;
+    /** The last answers. A reading can take hours, so the question is put again after it. */
+    private final Map<Integer, RecoveryRecord> histories = new TreeMap<>();
+    private ArchiveTest archive = (_, _, _) -> false;
     private boolean linksAreStale;
 
     FormerReplicas(ShardSet shards, Loop loop, FailureDetector failureDetector) {
@@ -40,22 +48,31 @@ public final class FormerReplicas {
         this.failureDetector = failureDetector;
     }
 
-    /** The test says whether the archive is known to have what a replica holds of it. It is asked until it passes. */
-    public void deleteOnlyIf(Predicate<HostedShard> test) {
-        isReadBack = test;
+    public void deleteOnlyIf(ArchiveTest test) {
+        archive = test;
     }
 
     /** Whether it can go with no question. The directory's can, since every node has its entries. */
     boolean isSpare(HostedShard shard) {
-        RaftLog log = shard.replica.log();
-        return shard.id == Shards.DIRECTORY || log.last().index() == 0 || (!isNeeded(shard) && hasLeader(shard)
-                && !mayBeRecovered(shard) && log.history().equals(RecoveryRecord.NONE));
+        return shard.id == Shards.DIRECTORY || shard.replica.log().last().index() == 0
+                || (hasLeader(shard) && !mayDiffer(shard) && !isNeeded(shard, RecoveryRecord.NONE));
     }
 
-    /** Only readings from after it left count, since its successors may have skipped all that was read before. */
-    private boolean isNeeded(HostedShard shard) {
-        return shards.mustKeepLogs() || (shard.replica.log().archived() != null
-                && !(shard.equals(kept.get(shard.id)) && isReadBack.test(shard)));
+    private boolean mayDiffer(HostedShard shard) {
+        return mayBeRecovered(shard) || !shard.replica.log().history().equals(RecoveryRecord.NONE);
+    }
+
+    /** A copy of the directory that is behind may not know of the archive. */
+    private boolean isNeeded(HostedShard shard, RecoveryRecord history) {
+        if (shards.mustKeepLogs()) {
+            return true;
+        }
+        return loop.directory.archive() == null
+                ? leaders(shard).map(failureDetector::of)
+                        .anyMatch(heartbeat -> heartbeat != null
+                                && heartbeat.directoryVersion() > loop.directory.version())
+                : !(shard.equals(kept.get(shard.id))
+                        && archive.has(shard, history.surelyShares(shard.replica.log().history()), history.id()));
     }
 
     void keep(HostedShard shard) {
@@ -69,14 +86,19 @@ public final class FormerReplicas {
     @Nullable
     HostedShard take(int id) {
         questions.remove(id);
+        histories.remove(id);
         return kept.remove(id);
     }
 
     public void tick() {
         for (HostedShard shard : all()) {
-            if (isSpare(shard)) {
+            RecoveryRecord history = histories.get(shard.id);
+            if (shard.isHalted()) {
+                continue;
+            }
+            if (history == null && isSpare(shard)) {
                 delete(shard);
-            } else if (!shard.isHalted() && !isNeeded(shard)) {
+            } else if (history == null ? mayDiffer(shard) : !isNeeded(shard, history)) {
                 leaders(shard).findFirst().ifPresent(leader -> ask(leader, shard));
             }
         }
@@ -98,13 +120,20 @@ public final class FormerReplicas {
     public void onAnswer(int from, HistoryAnswer answer) {
         HostedShard shard = kept.get(answer.shard());
         Question question = questions.get(answer.shard());
-        if (shard == null || question == null || question.id != answer.id() || answer.hold() != Hold.SERVING
-                || !members(shard).contains(from) || isNeeded(shard)) {
+        if (shard != null && question != null && question.id == answer.id() && answer.hold() == Hold.SERVING
+                && members(shard).contains(from)) {
+            questions.remove(shard.id);
+            histories.put(shard.id, answer.history());
+            deleteUnder(answer.history(), shard);
+        }
+    }
+
+    private void deleteUnder(RecoveryRecord history, HostedShard shard) {
+        RaftLog log = shard.replica.log();
+        long shared = history.surelyShares(log.history());
+        if (isNeeded(shard, history)) {
             return;
         }
-        questions.remove(shard.id);
-        RaftLog log = shard.replica.log();
-        long shared = answer.history().surelyShares(log.history());
         if (shared >= log.last().index()) {
             delete(shard);
         } else {

@@ -9,27 +9,23 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.StoredBase;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * A replica gives up an entry only under a committed certificate, and only if the archive really has that entry. A learner may start
- * without one that the archive lacks, as long as a majority of the voters keep it. Nobody who has such an entry deletes it, even after a move.
+ * without one that the archive lacks, as long as a majority of the voters keep it. Nobody deletes a log with such an event, member or not.
  */
 final class OnlyArchivedIsTrimmed extends Check {
-    /** By base, how far it has been read back. */
+    /** By base, how far it has been found sound. That spares only the look at entries of which the node has no copy. */
     private final Map<Hash, Long> found = new HashMap<>();
-
-    private record Lacking(List<Integer> keepers, ArchivedLog archived, History.Fact fact) {}
-
-    private final List<Lacking> lacking = new ArrayList<>();
 
     OnlyArchivedIsTrimmed(World world) {
         super(world, "only what is archived is trimmed");
@@ -43,20 +39,17 @@ final class OnlyArchivedIsTrimmed extends Check {
                 && control.archived() != null && control.archived().statement().base().equals(base.digest())
                 && control.archived().through() >= stored.trimmed().index()),
                 () -> boot + " trims shard " + base.shard() + " with no committed certificate");
-        PageReader pages = new PageReader(base.shard(),
-                new ShardObjects(world.archive.faultless(), world.cluster(), base.shard()), new PageCache(1 << 20));
-        ArchivedLog archived = new ArchivedLog(world.cluster(), base, pages, pages);
-        long from = found.getOrDefault(base.digest(), 0L);
+        ArchivedLog archived = open(base);
+        long from = Math.min(found.getOrDefault(base.digest(), 0L), boot.store().trims().trimmed(base.shard()));
         for (long index = from + 1; index <= stored.trimmed().index(); index++) {
             History.Fact fact = log.get((int) index - 1);
-            if (!holds(archived, fact)) {
+            if ((keeps(boot, fact) || index > found.getOrDefault(base.digest(), 0L)) && !holds(archived, fact)) {
                 Configuration members = history.configuration(base.shard());
                 // A newer base gives up no copy of what this node did without already.
                 boolean asBefore = index <= boot.store().trims().trimmed(base.shard()) && !keepers(fact).isEmpty();
                 require(asBefore
                         || (!members.isVoter(boot.node()) && !keeps(boot, fact) && mostKeep(members.voters(), fact)),
                         () -> boot + " trims " + fact + ", which the archive lacks");
-                lacking.add(new Lacking(keepers(fact), archived, fact));
             } else if (found.getOrDefault(base.digest(), 0L) == index - 1) {
                 found.put(base.digest(), index);
             }
@@ -64,12 +57,30 @@ final class OnlyArchivedIsTrimmed extends Check {
     }
 
     @Override
-    public void dropped(Boot boot, int shard) {
-        lacking.removeIf(each -> holds(each.archived, each.fact));
-        for (Lacking each : lacking) {
-            require(each.fact.entry.shard() != shard || !each.keepers.contains(boot.node()),
-                    () -> boot + " deletes " + each.fact + ", which the archive lacks");
+    public void dropping(Boot boot, int shard) {
+        List<History.Fact> log = history.log(shard);
+        ArchiveCertificate newest = log.reversed().stream().map(fact -> fact.entry.body())
+                .filter(ControlEntry.class::isInstance).findFirst().map(body -> ((ControlEntry) body).archived())
+                .orElse(null);
+        List<History.Fact> going = log.stream().limit(newest == null ? 0 : newest.through())
+                .filter(fact -> fact.entry.body().eventCount() > 0 && keeps(boot, fact)
+                        && world.machine(boot.node()).setAside.stream()
+                                .noneMatch(kept -> kept.hash().equals(fact.entry.hash())))
+                .toList();
+        if (newest != null && !going.isEmpty()) {
+            ArchivedLog archived = open(objects(shard).base(newest.statement().base()));
+            going.forEach(fact -> require(holds(archived, fact),
+                    () -> boot + " deletes " + fact + ", which the archive lacks"));
         }
+    }
+
+    private ShardObjects objects(int shard) {
+        return new ShardObjects(world.archive.faultless(), world.cluster(), shard);
+    }
+
+    private ArchivedLog open(Base base) {
+        PageReader pages = new PageReader(base.shard(), objects(base.shard()), new PageCache(1 << 20));
+        return new ArchivedLog(world.cluster(), base, pages, pages);
     }
 
     private boolean mostKeep(List<Integer> voters, History.Fact fact) {

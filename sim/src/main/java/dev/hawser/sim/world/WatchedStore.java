@@ -235,8 +235,8 @@ public final class WatchedStore implements Store {
     public void drop(int shard) {
         shadows.remove(shard);
         world.reach(Landmark.REPLICA_DROPPED, boot);
+        world.tell(watcher -> watcher.dropping(boot, shard));
         store.drop(shard);
-        world.tell(watcher -> watcher.dropped(boot, shard));
     }
 
     @Override

@@ -71,6 +71,6 @@ public interface Watcher {
     /** A replica is about to trim its log, or to start it from a base. */
     default void rebasing(Boot boot, StoredBase base) {}
 
-    /** A node has deleted its copy of a shard. */
-    default void dropped(Boot boot, int shard) {}
+    /** A node is about to delete its copy of a shard. */
+    default void dropping(Boot boot, int shard) {}
 }

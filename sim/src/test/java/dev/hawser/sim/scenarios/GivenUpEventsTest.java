@@ -30,6 +30,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of acknowledged events that a recovery without an archive gives up. The directory and the shard begin on A, B and C. */
 class GivenUpEventsTest {
@@ -59,6 +61,39 @@ class GivenUpEventsTest {
                 assertTrue(hasSetAside(s.a));
             });
         }
+    }
+
+    /** The put-back disks win a later term, and go past all that the found one has. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAPutBackNoTermShowsThatAFoundDiskHasNothingMore(boolean hasALostMove) {
+        play(s -> {
+            List<Runnable> putBacks = s.nodes.stream().map(Machine::copyWithBundle).toList();
+            s.commit();
+            if (hasALostMove) {
+                s.moveAndWait(s.a, s.b, s.d);
+                s.run(2 * SECOND);
+            }
+            LogPosition last = s.last(s.a);
+            Runnable findDisk = s.a.copyWithBundle();
+            putBacks.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            while (s.last(s.b).index() <= last.index() || s.last(s.b).term() <= last.term()) {
+                s.commit();
+                Machine leader = s.leader(List.of(s.a, s.b, s.c));
+                leader.boot().pause(true);
+                s.leader(s.allBut(leader));
+                leader.boot().pause(false);
+                s.run(SECOND);
+            }
+            Stream.of(DIRECTORY, 0)
+                    .forEach(shard -> assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(shard)));
+            s.commit();
+            s.a.kill();
+            findDisk.run();
+            s.a.start();
+            s.within(5 * SECOND, "A has set its event aside", () -> hasSetAside(s.a));
+        });
     }
 
     @Test

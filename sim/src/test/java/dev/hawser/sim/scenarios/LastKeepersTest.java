@@ -143,7 +143,9 @@ class LastKeepersTest {
             s.moveAndWait(s.d, s.a, s.b);
             s.until("D leads", () -> s.replica(s.d).takesProposals());
             s.moveAndWait(s.d, s.a, s.e);
-            assertEquals(List.of(s.a), s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
+            assertEquals(Stream.of(s.a, s.b, s.c)
+                    .filter(node -> node.equals(s.a) || Archiving.trimmed(node) < Archiving.trimmed(s.a)).toList(),
+                    s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
         });
     }
 

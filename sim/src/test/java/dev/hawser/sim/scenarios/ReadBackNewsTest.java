@@ -8,6 +8,7 @@ import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
 import dev.hawser.directory.records.Change;
@@ -16,13 +17,14 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One member reads a volume back, and tells the others. */
+/** One member reads a volume back, and tells the others. That lets a new member skip the volume, but nobody trim it. */
 class ReadBackNewsTest {
     @Test
-    void oneMembersReadingServesAll() {
+    void oneMembersReadingLetsNoOtherTrim() {
         playArchived((s, archivist) -> {
             long end = s.replica(s.a).log().archived().through();
             s.world.localRetentionBytes = 200 << 10;
@@ -31,43 +33,56 @@ class ReadBackNewsTest {
             restart(s, List.of(s.a));
             archive(s, archivist, 1);
             s.until("A trims", () -> trimmed(s.a) >= end);
-            assertEquals(0, trimmed(s.b) + trimmed(s.c));
             s.world.archive.hide(name -> name.matches(VOLUME));
             IntStream.range(0, 120).forEach(_ -> commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000)));
+            s.never(15 * SECOND, "another trims", () -> trimmed(s.b) + trimmed(s.c) > 0);
+            s.world.archive.heal();
             s.until("the others trim", () -> trimmed(s.b) >= end && trimmed(s.c) >= end);
         });
     }
 
     @Test
     void newsOfAReadingCountsOnlyFromAMemberForThisLogAndWithoutAGap() {
-        playArchived((s, _) -> {
-            s.world.archive.hide(name -> name.matches(VOLUME));
-            Archiving.keepNothing(s);
-            LogPosition end = s.replica(s.b).log().archived().statement().end();
-            s.deliver(s.d, s.b, new Message.ReadBack(0, store(s), false, 0, end));
-            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 1, end));
-            s.deliver(s.a, s.b,
+        playWithAnUnreadVolume((s, end) -> {
+            s.deliver(s.d, s.a, new Message.ReadBack(0, store(s), false, 0, end));
+            s.deliver(s.b, s.a, new Message.ReadBack(0, store(s), false, end.index() - 1, end));
+            s.deliver(s.b, s.a,
                     new Message.ReadBack(0, store(s), false, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
-            Archiving.assertNothingIsTrimmed(s, 0);
-            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 0, end));
-            s.until("it trims", () -> trimmed(s.b) > 0);
         });
     }
 
     @Test
     void newsOfTheOldStoreDoesNotCountAfterTheArchiveHasMoved() {
-        playArchived((s, _) -> {
+        playWithAnUnreadVolume((s, end) -> {
             ArchiveLocation old = store(s);
-            s.world.archive.hide(name -> name.matches(VOLUME));
-            Archiving.keepNothing(s);
             s.operator.order(new Change.SetArchive(ArchiveLocation.folder("/another")));
             s.run(3 * SECOND);
-            LogPosition end = s.replica(s.b).log().archived().statement().end();
-            s.deliver(s.a, s.b, new Message.ReadBack(0, old, false, 0, end));
-            Archiving.assertNothingIsTrimmed(s, 0);
-            s.deliver(s.a, s.b, new Message.ReadBack(0, store(s), false, 0, end));
-            s.until("it trims", () -> trimmed(s.b) > 0);
+            s.deliver(s.b, s.a, new Message.ReadBack(0, old, false, 0, end));
         });
+    }
+
+    /** The script gives the leader news that must not count. An emptied member skips the volume only after news that does. */
+    private static void playWithAnUnreadVolume(BiConsumer<Stage, LogPosition> script) {
+        playArchived((s, archivist) -> {
+            Keepers.keepLittle(s, archivist, Archiving.members(s));
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            String volume = Keepers.damageNextVolume(s, archivist);
+            LogPosition end = s.replica(s.a).log().archived().statement().end();
+            script.accept(s, end);
+            assertTrue(baseOfAnEmptiedMember(s) < end.index());
+            Keepers.flipABit(s, volume);
+            s.world.archive.hide(volume::equals);
+            s.deliver(s.b, s.a, new Message.ReadBack(0, store(s), false, 0, end));
+            assertEquals(end.index(), baseOfAnEmptiedMember(s));
+        });
+    }
+
+    private static long baseOfAnEmptiedMember(Stage s) {
+        s.run(SECOND);
+        s.c.wipe();
+        s.c.start();
+        s.until("it counts", () -> Keepers.counts(s, s.c));
+        return trimmed(s.c);
     }
 
     private static ArchiveLocation store(Stage s) {

@@ -1,8 +1,10 @@
 package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.scenarios.Archiving.VOLUME;
+import static dev.hawser.sim.scenarios.Archiving.archive;
 import static dev.hawser.sim.scenarios.Archiving.commit;
 import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.scenarios.Archiving.objects;
 import static dev.hawser.sim.scenarios.Archiving.playArchived;
 import static dev.hawser.sim.scenarios.Archiving.restart;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
@@ -21,6 +23,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Members of an archived shard are replaced and catch up without waiting for a reading, or for one that is gone. */
@@ -91,12 +94,15 @@ class TrimmedMovesTest {
     }
 
     @Test
-    void aMemberThatTheMajorityNeedsWaitsForNoLook() {
+    void aMemberThatTheMajorityNeedsReadsNoVolumeBeyondItsOwnLog() {
         playArchived((s, archivist) -> {
             keepLittle(s, archivist, members(s));
             s.until("A leads", () -> s.replica(s.a).takesProposals());
             long last = leaveBehind(s, s.c, s.a);
-            s.world.archive.hide(name -> name.matches(VOLUME));
+            archive(s, archivist, 1);
+            Set<String> own = Set.copyOf(objects(s).keySet());
+            leaveBehind(s, s.c, s.a);
+            s.world.archive.hide(name -> name.matches("shards/0/\\w{16}-1") && !own.contains(name));
             s.b.kill();
             s.c.boot().pause(false);
             s.until("it has a base", () -> trimmed(s.c) > last);
@@ -106,7 +112,7 @@ class TrimmedMovesTest {
     }
 
     @Test
-    void aNeededMemberThatIsBehindANewLeadersTrimCatchesUpInAnOutage() {
+    void aNeededMemberThatIsBehindANewLeadersTrimKeepsItsLogThroughAnOutage() {
         playArchived((s, archivist) -> {
             keepLittle(s, archivist, members(s));
             restart(s, List.of(s.d));
@@ -116,6 +122,8 @@ class TrimmedMovesTest {
             s.world.archive.set(Fault.DOWN, 1);
             s.a.kill();
             s.b.boot().pause(false);
+            s.never(20 * SECOND, "it gives its log up", () -> trimmed(s.b) > last);
+            s.world.archive.heal();
             s.within(30 * SECOND, "it catches up", () -> trimmed(s.b) > last);
             s.commit(members(s), new Request.Append(s.key, Stage.TENANT, "another", Request.Append.ANY_VERSION,
                     s.newAppend().events()));

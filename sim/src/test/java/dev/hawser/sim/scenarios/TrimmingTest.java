@@ -182,7 +182,7 @@ class TrimmingTest {
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void streamsOfAForgedLogAreNotListedOnceABaseHasReplacedIt(boolean storeIsDown) {
+    void streamsOfAForgedLogAreNotListedOnceABaseHasReplacedIt(boolean lookupFails) {
         play(s -> {
             trimAll(s, 5);
             s.settle();
@@ -196,8 +196,9 @@ class TrimmingTest {
             s.within(60 * SECOND, "A and B trim", () -> trimmed(s.a) > forged && trimmed(s.b) > forged);
             Stage.Dam news = s.dam((_, _, message) -> message instanceof Message.Deltas
                     || (message instanceof Message.ForShard ofShard && ofShard.shard() == Shards.DIRECTORY));
-            if (storeIsDown) {
-                s.world.archive.set(Fault.DOWN, 1);
+            if (lookupFails) {
+                s.world.archive.hide(_ -> StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith(".ArchivedLog"))));
             }
             s.network.heal();
             s.within(60 * SECOND, "C takes a base", () -> trimmed(s.c) > forged);
@@ -206,7 +207,7 @@ class TrimmingTest {
             s.settle();
 
             Id128 tenant = s.world.history.directory().tenant(Stage.TENANT).id();
-            assertEquals(storeIsDown, s.c.boot().store().streams(0, tenant, new byte[0], 10).contains("forged-1"));
+            assertEquals(lookupFails, s.c.boot().store().streams(0, tenant, new byte[0], 10).contains("forged-1"));
             Request.Streams list = new Request.Streams(s.newAppend().key(), Stage.TENANT, 0, "", "", 2);
             Reply.Streams page = (Reply.Streams) s.ask(s.c, list);
             assertEquals(List.of(Stage.STREAM), page.streams().stream().map(StreamHead::name).toList());

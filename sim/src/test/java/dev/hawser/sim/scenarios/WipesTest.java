@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node says that entries are gone only while none of its files has them, and gives up none that the archive lacks. */
 class WipesTest {
@@ -161,6 +163,46 @@ class WipesTest {
         });
     }
 
+    /** The second purge deletes the heads of the last base that C knows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatDiedInOnePurgeAndMissedTheNextWipesItself(boolean isReplaced) {
+        playKeeping((s, archivist) -> {
+            commit(s, new Request.Append(s.key, Stage.TENANT, "first", 0, s.newAppend().events()));
+            new Removing(s).erase("first");
+            long first = flush(s, Archiver.Depth.SWEEP).sweptThrough();
+            s.world.archive.hide(name -> name.matches(VOLUME));
+            s.run(2 * SECOND);
+            s.c.kill();
+            s.world.archive.heal();
+            purge(s, first);
+            markAndArchive(s, archivist);
+            if (isReplaced) {
+                s.moveAndWait(s.a, s.b, s.d);
+            }
+            long through = eraseAndPurge(s);
+            if (!isReplaced) {
+                List.of(s.a, s.b).forEach(Machine::kill);
+            }
+            s.nodes.forEach(Machine::start);
+            wipe(s, through, s.nodes);
+        });
+    }
+
+    /** Its log reaches past the others' trim, so it is offered no base. */
+    @Test
+    void soDoesOneThatDiedBetweenTheSweepAndItsTrim() {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            new Removing(s).erase(Stage.STREAM);
+            long through = flush(s, Archiver.Depth.SWEEP).sweptThrough();
+            s.c.kill();
+            purge(s, through);
+            s.c.start();
+            assertGoesUnasked(s, through);
+        });
+    }
+
     private static long mark(Stage s, Archivist archivist) {
         long through = mark(s);
         archivist.flushAll();
@@ -180,11 +222,15 @@ class WipesTest {
     static long eraseAndPurge(Stage s) {
         new Removing(s).erase(Stage.STREAM);
         long through = flush(s, Archiver.Depth.SWEEP).sweptThrough();
+        purge(s, through);
+        assertEquals(List.of(), markedObjects(s));
+        return through;
+    }
+
+    private static void purge(Stage s, long through) {
         wipe(s, through, s.nodes.stream().filter(node -> node.boot() != null).toList());
         ShardPurge purge = new ShardPurge(objects(s), (MemoryStore) s.world.archive.faultless());
         purge.run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, false);
-        assertEquals(List.of(), markedObjects(s));
-        return through;
     }
 
     static Base flush(Stage s, Archiver.Depth depth) {
