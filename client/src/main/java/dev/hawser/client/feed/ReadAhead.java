@@ -74,17 +74,20 @@ public final class ReadAhead {
     }
 
     /**
-     * The same for a server's callers. Only events are kept: before it gives any, the shard is asked the caller's own question
-     * with a limit of 0, and so judges the key, the place and the stream's erasure as they are now.
+     * The same for a server's callers. Before it gives a page, the shard is asked for nothing after that page's end, with the caller's
+     * key. So it judges the key, the page's history and the stream's erasure as they are now.
      */
     public Feeds.Sender forCallers(Feeds.Sender sender) {
         return over(sender, (feed, held) -> sender
-                .send(new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), feed.after(), 0,
-                        FeedShards.ANY_PREFIX, feed.seen(), feed.filter(), feed.token()))
-                .thenApply(verdict -> verdict instanceof Reply.Failure ? verdict : held));
+                .send(new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), held.through(), 0,
+                        FeedShards.ANY_PREFIX, held.anchorAt(held.through()), feed.filter(), feed.token()))
+                .thenCompose(verdict -> verdict instanceof Reply.Failure
+                        ? sender.send(feed)
+                        : CompletableFuture.completedFuture(held)));
     }
 
-    private Feeds.Sender over(Feeds.Sender sender, BiFunction<Request.Feed, Reply, CompletableFuture<Reply>> give) {
+    private Feeds.Sender over(Feeds.Sender sender,
+            BiFunction<Request.Feed, Reply.FeedPage, CompletableFuture<Reply>> give) {
         return request -> {
             // A follower of many shards fetches them side by side already.
             if (!(request instanceof Request.Feed feed) || feed.limit() == 0 || feed.mostBytes() != 0

@@ -184,6 +184,20 @@ class ReadAheadTest {
         }
     }
 
+    @Test
+    void aCallerGetsNoGuessWhoseEndARecoveryHasLost() {
+        AtomicLong kept = new AtomicLong(1000);
+        Feeds.Sender ahead = new ReadAhead(8 << 20).forCallers(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            return CompletableFuture.completedFuture(feed.seen().index() > kept.get()
+                    ? Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "lost")
+                    : page(feed.after(), Math.min(kept.get(), feed.after() + 10), true));
+        });
+        LongStream.of(0, 10).forEach(after -> ask(ahead, "key", after, 20));
+        kept.set(25);
+        assertEquals(25, ask(ahead, "key", 20, 20).through());
+    }
+
     private static Reply.FeedPage ask(Feeds.Sender sender, String key, long after, int limit) {
         return (Reply.FeedPage) sender.send(new Request.Feed(key, "t", null, 0, after, limit, 0, anchor(after))).join();
     }

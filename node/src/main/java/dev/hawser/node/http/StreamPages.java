@@ -60,17 +60,26 @@ record StreamPages(Backend backend, ReadAhead ahead) {
     }
 
     /**
-     * Only events are fetched ahead. The key and the token are checked, and the head is found, by the caller's own
-     * request for the version after them. If there is none, this is the last page, which is read afresh.
+     * Only events are fetched ahead. The caller's own requests for the first and the last of them check the key and the token, find the
+     * head, and show that none has expired or been lost. A page that fails that, or is the stream's last, is read afresh.
      */
     private CompletableFuture<Reply> confirm(Request.Read read, Versions source, List<StoredEvent> events) {
         long next = events.getLast().version() + source.step();
-        return backend.send(new Request.Read(read.key(), read.tenant(), read.stream(), next, 1, read.backward(),
-                read.token())).thenCompose(
-                        reply -> reply instanceof Reply.Page fresh && next >= 1
-                                && Math.max(next, read.from()) <= fresh.head()
-                                        ? CompletableFuture.completedFuture(new Reply.Page(events, next, fresh.head(),
-                                                fresh.token(), fresh.servedBy()))
-                                        : backend.send(read));
+        return readAgain(read, events.getFirst())
+                .thenCombine(readAgain(read, events.getLast()), (first, last) -> first == null ? null : last)
+                .thenCompose(fresh -> fresh != null && next >= 1 && next <= fresh.head()
+                        ? CompletableFuture.completedFuture(
+                                new Reply.Page(events, next, fresh.head(), fresh.token(), fresh.servedBy()))
+                        : backend.send(read));
+    }
+
+    /** Null unless the stream still gives that very event. */
+    private CompletableFuture<Reply.@Nullable Page> readAgain(Request.Read read, StoredEvent event) {
+        return backend
+                .send(new Request.Read(read.key(), read.tenant(), read.stream(), event.version(), 1, false,
+                        read.token()))
+                .thenApply(reply -> reply instanceof Reply.Page page && page.events().equals(List.of(event))
+                        ? page
+                        : null);
     }
 }

@@ -27,6 +27,9 @@ class StreamPagesTest implements Backend {
     private final StreamPages pages = new StreamPages(this, new ReadAhead(64 << 20));
     private long head = 3000;
     private boolean revoked;
+    private long firstKept;
+    /** The versions after this one were lost, and written again. */
+    private long recoveredAt = Long.MAX_VALUE;
     private int confirmations;
 
     @ParameterizedTest
@@ -48,15 +51,29 @@ class StreamPagesTest implements Backend {
                     || StoredEvent.dataBytes(page.events()) >= Limits.PAGE_BYTES / 2);
         }
         assertEquals(backward ? 0 : head + 1, expected);
-        assertTrue(confirmations > 20, "few pages were fetched ahead");
+        assertTrue(confirmations > 40, "few pages were fetched ahead");
     }
 
     @Test
     void aRevokedKeyGetsNothingThatWasFetchedForIt() {
         LongStream.of(1, 101, 201).forEach(from -> read(from, false));
-        assertEquals(1, confirmations);
+        assertEquals(2, confirmations);
         revoked = true;
         assertEquals(ErrorCode.UNAUTHENTICATED, ((Reply.Failure) read(301, false)).code());
+    }
+
+    @Test
+    void nothingIsServedThatARecoveryHasLost() {
+        LongStream.of(1, 101, 201).forEach(from -> read(from, false));
+        recoveredAt = 350;
+        assertEquals(stored(400), ((Reply.Page) read(301, false)).events().getLast());
+    }
+
+    @Test
+    void orThatHasExpired() {
+        LongStream.of(900, 800, 700).forEach(from -> read(from, true));
+        firstKept = 550;
+        assertEquals(stored(550), ((Reply.Page) read(600, true)).events().getLast());
     }
 
     private Reply read(long from, boolean backward) {
@@ -64,8 +81,9 @@ class StreamPagesTest implements Backend {
     }
 
     /** Small events, with a stretch of large ones. */
-    private static StoredEvent stored(long version) {
-        return new StoredEvent("t", "s", version, version, 0, Event.binary("e", "", DATA[version / 200 == 5 ? 1 : 0]));
+    private StoredEvent stored(long version) {
+        return new StoredEvent("t", "s", version, version, 0,
+                Event.binary(version > recoveredAt ? "again" : "e", "", DATA[version / 200 == 5 ? 1 : 0]));
     }
 
     @Override
@@ -74,7 +92,7 @@ class StreamPagesTest implements Backend {
         confirmations += read.limit() == 1 ? 1 : 0;
         List<StoredEvent> events = new ArrayList<>();
         long version = read.backward() ? Math.min(read.from(), head) : read.from();
-        for (; version >= 1 && version <= head && events.size() < read.limit()
+        for (; version >= Math.max(1, firstKept) && version <= head && events.size() < read.limit()
                 && StoredEvent.dataBytes(events) < Limits.PAGE_BYTES; version += read.backward() ? -1 : 1) {
             events.add(stored(version));
         }
