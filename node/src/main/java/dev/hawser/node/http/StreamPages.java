@@ -7,6 +7,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.ReadAhead;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pages of streams. A caller who asks for one long page after another finds the next ones fetched. */
 record StreamPages(Backend backend, ReadAhead ahead) {
