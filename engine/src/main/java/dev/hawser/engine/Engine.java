@@ -58,6 +58,7 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.RulesInForce;
@@ -279,6 +280,14 @@ public final class Engine {
     /** Has the orders that the cluster was founded with appended, once this node leads the directory. */
     public void holdFirstOrders(List<byte[]> orders) {
         loop.post(() -> directoryWriter.holdFirstOrders(orders));
+    }
+
+    /** The same for a recovery's orders. Until the directory has them, this node serves no client. */
+    public void requireOrders(List<byte[]> orders) {
+        List<Id128> ids = orders.stream().map(order -> loop.directory.openOrder(order, loop.platform.wallMillis()).id())
+                .toList();
+        loop.post(() -> freshness.require(ids));
+        holdFirstOrders(orders);
     }
 
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */

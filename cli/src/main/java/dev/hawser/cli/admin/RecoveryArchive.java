@@ -8,6 +8,8 @@ import dev.hawser.admin.NodeStatus;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.directory.Protections;
+import dev.hawser.directory.records.Change;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -21,7 +23,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -67,6 +71,20 @@ final class RecoveryArchive {
         return !Admin.await(Answers.of(nodes,
                 node -> client.withTimeout(PROMPTLY).callAsync(node, RecoveryArchiveOperations.ENDS, none))).given()
                 .isEmpty();
+    }
+
+    /** The holds and revocations that the archive has, and the nodes' directory lacks. {@code damage} hears why there may be more. */
+    List<Change> protections(Consumer<String> damage) {
+        return nodes.isEmpty()
+                ? List.of()
+                : WireReader.leading(call(RecoveryArchiveOperations.ORDERS, new WireWriter().bool(true).toBytes()),
+                        in -> {
+                            List<Change> changes = in.list(Integer.MAX_VALUE, Change::read);
+                            WireReader.require(changes.stream().allMatch(Protections::isOne),
+                                    "a node asks for another kind of order");
+                            Optional.of(in.string()).filter(text -> !text.isEmpty()).ifPresent(damage);
+                            return changes;
+                        });
     }
 
     /** Has a node apply the orders that only the archive has. Returns why it could not, or an empty text. */

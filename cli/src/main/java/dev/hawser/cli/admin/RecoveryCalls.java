@@ -38,6 +38,14 @@ record RecoveryCalls(Admin admin) {
         var _ = fromAll(nodes, RecoveryOperations.WITHOUT_ARCHIVE, _ -> new WireWriter(), _ -> true);
     }
 
+    /** Halts no shard, but has the nodes serve nobody until the directory has these signed orders, which its next leader appends. */
+    void requireOrders(Collection<Integer> nodes, List<byte[]> orders) {
+        var _ = fromAll(nodes, RecoveryOperations.HALT,
+                _ -> new WireWriter().i64(0).list(List.<Integer>of(), Shards::write).list(orders,
+                        (order, out) -> out.bytes(order)),
+                _ -> true);
+    }
+
     Map<Integer, DirectoryCopy> directoryCopies(Collection<Integer> nodes) {
         return fromAll(nodes, RecoveryOperations.DIRECTORY_COPY, _ -> new WireWriter(), DirectoryCopy::read);
     }

@@ -183,6 +183,24 @@ final class Salvage {
         }
     }
 
+    private KeptProtections keepProtections() {
+        RecoveryArchive archive = new RecoveryArchive(admin, status);
+        Consumer<String> inDoubt = why -> terminal
+                .note("hawser: holds and revocations from after the copies may be lost, since " + why
+                        + ". Repeat them first.");
+        if (status.reports().values().stream().anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL)) {
+            inDoubt.accept("some nodes run an earlier release");
+            return KeptProtections.NONE;
+        } else if (ArchiveSummary.of(status).location() == null || (consent.withoutArchive && !archive.answers())) {
+            inDoubt.accept("no archive is used");
+            return KeptProtections.NONE;
+        }
+        return KeptProtections.handOver(admin, status.reports().keySet(),
+                archive.protections(consent.withoutArchive ? inDoubt : damage -> {
+                    throw storeIsDown(CliException.failed(damage));
+                }), terminal);
+    }
+
     private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {
         // The best copy of the directory may have brought more nodes, or smaller replica sets.
         Roster afterwards = requireEveryNode();
@@ -192,8 +210,12 @@ final class Salvage {
         }
         if (isDue(status.shard(Shards.DIRECTORY))) {
             admin.secrets().addToRoster(admin.cluster(), consent.dryRun ? Roster.EMPTY : afterwards);
+            KeptProtections kept = loss.putBack() && !consent.dryRun ? keepProtections() : KeptProtections.NONE;
             recover(List.of(Shards.DIRECTORY));
             awaitServing(_ -> false);
+            if (!made.isEmpty()) {
+                kept.confirm(admin, terminal);
+            }
         }
         recoverDue(status.shards().stream().map(ShardStatus::id).toList());
         if (!reordered.isEmpty()) {

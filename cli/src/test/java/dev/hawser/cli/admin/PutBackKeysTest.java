@@ -1,11 +1,17 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.support.Folders;
+import dev.hawser.directory.Protections;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -77,6 +83,38 @@ class PutBackKeysTest {
             cluster.ok("keys rotate --node 1");
             assertEquals(5, cluster.ok(add + cluster.bundle(5)).json().get("node").asInt());
             cluster.ok("trust refresh " + service);
+        }
+    }
+
+    @Test
+    void theArchivesHoldsAndRevocationsAreKept() throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 2, Map.of())) {
+            Path leaked = dir.resolve("leaked.profile");
+            cluster.ok("archive set " + dir.resolve("archive"));
+            cluster.ok("tenant create held");
+            cluster.ok("tenant create quiet");
+            String id = cluster.ok("credential create quiet --json --out " + leaked).json().get("id").asText();
+            cluster.ok("archive flush");
+            copy(cluster, 1, 2, 3);
+            cluster.ok("credential revoke " + id);
+            cluster.ok("hold add held");
+            putBack(cluster, 1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("--put-back");
+            cluster.await("the quiet tenant's shard serves",
+                    () -> cluster.run("status --json").json().get("shards").get(1).get("leader").asInt() != 0);
+            assertFalse(cluster.running(1).engine().isCurrent());
+
+            // As if the command were interrupted once the directory is recovered.
+            IntStream.rangeClosed(1, 3).forEach(node -> cluster.replace(node, AdminClient.ORDER,
+                    honest -> (credential, call) -> cluster.running(node).engine().directory().openOrder(call.body(), 0)
+                            .changes().stream().anyMatch(Protections::isOne)
+                                    ? new Reply.Result(new byte[0])
+                                    : honest.call(credential, call)));
+            assertTrue(cluster.ok(PUT_BACK).err().contains("Kept from the archive"));
+            assertTrue(cluster.run(leaked, new byte[0], "read quiet account --json").toString()
+                    .contains("unauthenticated"));
+            cluster.refused("stream erase held account --yes", "there is a hold");
         }
     }
 

@@ -270,6 +270,11 @@ public final class ReplicaHost implements Host, Peers {
         awaitingArchive = awaitsStore;
     }
 
+    /** Whether this replica has restarted, and lacks what the archive has. */
+    public boolean isBehindArchive(Replica replica) {
+        return behindArchive.test(replica);
+    }
+
     /** Whether this replica has restarted, and does not stand because the archive's store gives no answer. */
     public boolean awaitsArchive(Replica replica) {
         return awaitingArchive.test(replica);

@@ -10,6 +10,7 @@ import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -44,6 +45,8 @@ public final class DirectoryFreshness {
     private volatile boolean retired;
     private volatile boolean enrolledUnawares;
     private volatile boolean outvoted;
+    private volatile boolean behindArchive;
+    private volatile List<Id128> requiredOrders = List.of();
 
     public DirectoryFreshness(ShardSet shards, Flusher flusher) {
         this.shards = shards;
@@ -80,6 +83,12 @@ public final class DirectoryFreshness {
             return "this node's copy of the directory has not reached entry " + loop.directory.pinned().index()
                     + ", which its keys/trust names";
         }
+        if (behindArchive) {
+            return "the archive has orders that this node's directory lacks, so a key may have been revoked; see `hawser status`";
+        }
+        if (!requiredOrders.isEmpty()) {
+            return "this node waits for the holds and revocations that a recovery takes from the archive";
+        }
         if (enrolledUnawares) {
             return "this node has been enrolled again, and has yet to hear what was retired with its old key";
         }
@@ -97,9 +106,19 @@ public final class DirectoryFreshness {
         knownKeyFloor = floor;
     }
 
+    /** Turns clients away until the copy has these orders. */
+    public void require(List<Id128> orders) {
+        requiredOrders = orders;
+    }
+
     void review() {
+        if (!requiredOrders.isEmpty() && requiredOrders.stream().allMatch(id -> loop.directory.outcome(id) != null)) {
+            requiredOrders = List.of();
+        }
         retired = flusher.signer().keyCertificate().rank() < Math.max(knownKeyFloor,
                 loop.directory.keyFloor(loop.self()));
+        HostedShard directory = shards.get(Shards.DIRECTORY);
+        behindArchive = directory != null && shards.host.isBehindArchive(directory.replica);
         outvoted = shards.host.oldCopies.isOutvoted(shards.all());
         enrolledUnawares = skipsAKey(flusher.signer().keyCertificate().rank());
         if (!shards.anyRecovered() && starting != null) {

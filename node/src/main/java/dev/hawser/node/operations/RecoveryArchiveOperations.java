@@ -4,9 +4,13 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Protections;
+import dev.hawser.directory.records.Change;
 import dev.hawser.engine.Engine;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
@@ -46,7 +50,9 @@ public final class RecoveryArchiveOperations {
                 (_, call) -> archive.withCatalog(catalog -> read(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
-        operations.registerForAuthority(ORDERS, (_, _) -> archive.withCatalog(archive::takeOrders));
+        // With a body, it applies none, and gives those that a put-back keeps.
+        operations.registerForAuthority(ORDERS,
+                (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::protections));
         operations.registerForAuthority(PURGES, (_, call) -> archive
                 .withCatalog(catalog -> indexes(items(call, Shards::read), shard -> archive.purgeEnd(catalog, shard))));
         operations.registerForAuthority(ENDS,
@@ -61,6 +67,15 @@ public final class RecoveryArchiveOperations {
     private static byte[] ends(StoreGate gate, List<Integer> shards) {
         return indexes(shards,
                 shard -> gate.certificates(shard).findFirst().map(ArchiveCertificate::through).orElse(0L));
+    }
+
+    /** Of every history, so a run that follows an interrupted one finds them too. Then any damage that may hide more. */
+    private byte[] protections(Catalog catalog) {
+        DirectoryTree tree = new DirectoryTree(catalog, engine.directory().genesis(), (_, _) -> true);
+        List<Directory> archived = tree.branches().stream().map(DirectoryTree.Branch::directory).toList();
+        return new WireWriter().list(Protections.lackedBy(engine.directory(), archived), Change::write)
+                .string(archived.stream().flatMap(each -> Stream.ofNullable(tree.damage(each))).findFirst().orElse(""))
+                .toBytes();
     }
 
     /** Brings this node's copy of the directory as far as the archive's. Returns why it could not, or an empty text. */

@@ -68,9 +68,13 @@ public final class RecoveryOperations {
         return new Reply.Result(out.toBytes());
     }
 
+    /** A halt may bring orders that the directory must have before this node serves a client again. */
     private Reply halt(WireReader in) throws InterruptedException, ExecutionException {
         long command = in.i64();
         Set<Integer> shards = shards(in);
+        if (in.hasMore()) {
+            engine.requireOrders(in.list(Integer.MAX_VALUE, WireReader::bytes));
+        }
         return engine.<Reply>recover(steps -> steps.isBusy(command, shards)
                 ? Reply.Failure.of(ErrorCode.BAD_REQUEST, BUSY)
                 : new Reply.Result(new WireWriter().list(steps.halt(command, shards), LogCopy::write).toBytes())).get();
