@@ -72,15 +72,14 @@ final class Sequels {
     }
 
     /**
-     * An empty bucket has nothing later either. So the store must show what this log knows it to have: the newest certificate, or
-     * its base, which is stored first; or failing any, at least the probe that made it an archive.
+     * An empty bucket has nothing later either. So the store must show something of a shard that it must have: a certificate, or
+     * the newest base, which is stored first. If nothing is archived yet, it has the probe that made it an archive.
      */
     private void requireContents(Catalog catalog, ShardObjects objects) {
         if (archived == null && catalog.store().list("", "").isEmpty()) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive's store holds nothing of this cluster");
-        } else if (archived != null
-                && catalog.certificates(shard).findFirst().map(Catalog::through).orElse(0L) < archived.through()) {
+        } else if (archived != null && catalog.certificates(shard).findAny().isEmpty()) {
             var _ = objects.base(archived.statement().base());
         }
     }
