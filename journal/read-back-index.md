@@ -1,5 +1,7 @@
 # One index past which nobody trims or skips
 
+The second pass, and trims on another member's reading, [lost events and are gone](bugs/d4-old-reading-lets-damage-be-trimmed.md). The index still says what a new member may skip.
+
 ## The problem
 
 A store can lose or damage a volume after a majority has certified it, so [each replica read a volume back before trimming it](bugs/l7-damage-is-trimmed.md). But a new,

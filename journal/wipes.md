@@ -20,8 +20,7 @@ They were compared by argument.
 ## What was missed at first
 
 A replica gives up its log only after [reading its volumes back](read-back-index.md). One that was away during a purge finds the objects deleted, and knows no base that has the removal. So it could neither catch up nor
-delete its log. It now takes the base that the purge's mark in the store names, and requires what was kept to hash to its own certified chain. That base is not checked against a certificate. So once the store has lost an object, whoever can write
-a false mark and base can have a replica give up the last copy. The mark should carry the base's certificate; that is not built.
+delete its log. At first it took the base that the purge's mark named, [which anyone could forge](bugs/g1-false-purge-mark-makes-nodes-trim.md). It now reads back under a later certificate.
 
 A tester then put every data folder back to before a purge. The shard could never archive again, since the purge had deleted its base's heads, and an untrimmed log served the purged stream.
 A recovery now refuses a copy from before the shard's last purge. The archive always has more than such a copy, so the remedy is a restore.

@@ -5,7 +5,6 @@
   A leader that has restarted since the member went away does the same. Nothing is lost, and no answer is wrong.
 - **Cause.** To start from a base the member gives up its log, of which it may have the last copy. It first reads that back from the store.
 - **No fix was built.** To let it go in an outage brings the loss back. The leader cannot send what lies between, which only the store has. To keep the old entries beside a base needs a log with a gap, in the store and its index.
-- **What was done.** `status` now points at the archive for such a shard, and no longer only at an election. Since [the read-back index](../read-back-index.md), a leader tells the member of the readings
-  that it trimmed on. A restart forgets those, and a base record does not say whether its replica trimmed the entries before it or skipped them unread. Storing that would end the stall
-  after a restart, but not under a leader that skipped.
+- **What was done.** `status` now points at the archive for such a shard, and no longer only at an election. For a time the member could go by the readings that its leader had trimmed on.
+  [That lost events](d5-lagging-member-deletes-the-last-copy.md), so the stall now comes under any leader.
 - **Test.** `TrimmedMovesTest.andAfterItsLeaderHasRestarted`, which is expected to fail.

@@ -3,7 +3,10 @@ package dev.hawser.node;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.node.http.EventJson;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
@@ -11,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +40,34 @@ final class SetAside {
         PrivateFiles.replace(data.resolve(SEARCHED), history);
     }
 
-    /** Returns the file, or null if there is no event. Calls take turns, since two may have one name. */
-    static synchronized @Nullable String write(Path data, String name, Stream<Entry> entries) throws IOException {
-        Iterator<String> lines = entries.flatMap(entry -> entry.events().stream()).map(EventJson::line).iterator();
+    /** Says where they are, or returns null if there is nothing to keep. Calls take turns, since two may have one name. */
+    static synchronized @Nullable String write(Path data, String name, Stream<Entry> entries, Coverage removals)
+            throws IOException {
+        List<String> orders = new ArrayList<>();
+        String events = write(data, name, ".jsonl", entries.flatMap(entry -> {
+            if (entry.body() instanceof RulingEntry order && order.ruling() instanceof Removal removal) {
+                describe(removal).ifPresent(orders::add);
+            }
+            return entry.events(removals).stream();
+        }).map(EventJson::line).iterator());
+        // It holds no event, so its name is not one that a purge stops at.
+        String list = write(data, name.replace("shard-", "removals-"), ".txt", orders.iterator());
+        return list == null
+                ? events
+                : (events == null ? "no file" : events) + ", less those of the removals in " + list;
+    }
+
+    /** An expiry follows from its retention, and needs no new order. */
+    private static Optional<String> describe(Removal removal) {
+        return switch (removal.scope()) {
+            case STREAM -> Optional.of("erased: stream " + removal.name() + " of tenant " + removal.tenant());
+            case TENANT -> Optional.of("deleted: tenant " + removal.tenant());
+            case PREFIX -> Optional.empty();
+        };
+    }
+
+    private static @Nullable String write(Path data, String name, String suffix, Iterator<String> lines)
+            throws IOException {
         if (!lines.hasNext()) {
             return null;
         }
@@ -46,7 +77,7 @@ final class SetAside {
         try {
             fill(part, lines);
             sync(part);
-            Path file = Files.move(part, folder.resolve(name + ".jsonl"), StandardCopyOption.ATOMIC_MOVE);
+            Path file = Files.move(part, folder.resolve(name + suffix), StandardCopyOption.ATOMIC_MOVE);
             sync(folder);
             sync(data);
             return file.toString();

@@ -22,6 +22,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.Store;
 import dev.hawser.stores.StandIn;
@@ -284,8 +285,8 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public @Nullable String setAside(String name, Stream<Entry> entries) throws IOException {
-        return SetAside.write(parts.config().data(), name, entries);
+    public @Nullable String setAside(String name, Stream<Entry> entries, Coverage removals) throws IOException {
+        return SetAside.write(parts.config().data(), name, entries, removals);
     }
 
     @Override

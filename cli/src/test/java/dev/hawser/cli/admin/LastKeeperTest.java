@@ -44,11 +44,6 @@ class LastKeeperTest {
             byte[] bytes = Files.readAllBytes(volume);
             bytes[bytes.length / 2] ^= 1;
             Files.write(volume, bytes);
-            // All forget their readings, as they do within an hour. The keeper is last, or another could tell it again.
-            for (int node = 1; node <= 4; node++) {
-                restart(cluster, node);
-            }
-
             String why = "only node 4 and the archive are known to keep some events of shard 0";
             cluster.refused("node remove 4", why);
             cluster.refused("node remove 4 --gone", "node 4 is running");

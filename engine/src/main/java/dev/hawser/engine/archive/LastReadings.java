@@ -5,6 +5,7 @@ import dev.hawser.archive.shard.ReadBack;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.ArchiveEvidence;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * are found from a certificate that covers the log's last event, since a replica that was away does not know what has been archived.
  * On the loop. See {@code docs/internals/giving-up-copies.md}.
  */
-final class LastReadings {
+final class LastReadings implements ArchiveEvidence {
     /** A reading that has not been acted on by then is made again. */
     private static final long GOOD_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** One that was held up for longer begins again, once it is past the trouble. */
@@ -44,9 +46,12 @@ final class LastReadings {
         UNARCHIVED, PARTLY_READ, READ
     }
 
-    /** Gives a certificate that covers a position, or null if there is none yet. Off the loop. */
-    private interface Cover extends Function<LogPosition, @Nullable ArchiveCertificate> {
-    }
+    /**
+     * @param cover gives the certificate to read under, from the position of the last event. It runs off the loop.
+     * @param uncovered the outcome if it gives none
+     */
+    private record Question(Urgency urgency, Outcome uncovered,
+            Function<LogPosition, @Nullable ArchiveCertificate> cover, Runnable onRead) {}
 
     /** A reading holds only for this. */
     private record Subject(@Nullable ArchiveLocation place, long trimmed, long through) {}
@@ -83,20 +88,32 @@ final class LastReadings {
         this.shared = shared;
     }
 
-    /** Whether the archive of a history has this log's entries through an index. If that is not known, it finds out, so ask again. */
-    boolean isArchived(HostedShard shard, long through, Id128 history) {
+    @Override
+    public boolean hasAll(HostedShard shard, long through, Id128 history) {
         ArchiveCertificate inLog = shard.replica.log().archived();
         ArchiveCertificate own = inLog != null && inLog.through() <= through ? inLog : null;
         long known = own == null ? loop.store.trims().trimmed(shard.id) : own.through();
-        return isRead(shard, through, Urgency.MOVE, last -> {
-            StoreGate gate = new StoreGate(publisher.catalog(), loop.directory, proofs, set.histories.health::failed);
-            // The newest also proves what purges have taken since.
-            return gate.certificates(shard.id).takeWhile(each -> each.through() > known)
-                    .filter(each -> covers(each, last) && gate.isInForce(each)
-                            && set.histories.objects(shard.id).base(each.statement().base()).history().id()
-                                    .equals(history))
-                    .findFirst().orElse(own != null && covers(own, last) ? own : null);
-        }, () -> {});
+        return isRead(shard, through, new Question(Urgency.MOVE, Outcome.UNARCHIVED, last -> inForceAfter(shard, known)
+                .filter(each -> covers(each, last)
+                        && set.histories.objects(shard.id).base(each.statement().base()).history().id().equals(history))
+                .findFirst().orElse(own != null && covers(own, last) ? own : null), () -> {}));
+    }
+
+    @Override
+    public Finding ofCertified(HostedShard shard, long through) {
+        ArchiveCertificate own = shard.replica.log().archived();
+        long known = Math.max(TrimSchedule.certified(shard), loop.store.trims().trimmed(shard.id));
+        if (isRead(shard, through, new Question(Urgency.ARCHIVE, Outcome.READ,
+                _ -> inForceAfter(shard, known).findFirst().orElse(own), () -> {}))) {
+            return Finding.SOUND;
+        }
+        return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Finding.FAILED : Finding.PENDING;
+    }
+
+    /** The newest first, since that also proves what purges have taken. Off the loop. */
+    private Stream<ArchiveCertificate> inForceAfter(HostedShard shard, long index) {
+        StoreGate gate = new StoreGate(publisher.catalog(), loop.directory, proofs, set.histories.health::failed);
+        return gate.certificates(shard.id).takeWhile(each -> each.through() > index).filter(gate::isInForce);
     }
 
     /** A certificate that ends earlier, but in a later term, shows that the rest was never committed. */
@@ -106,10 +123,11 @@ final class LastReadings {
 
     /** The same for a member that has been offered a base. {@code onRead} runs once the answer is yes. */
     boolean mayStartFrom(HostedShard shard, ArchiveCertificate offered, Runnable onRead) {
-        return isRead(shard, offered.through(), Urgency.ARCHIVE, _ -> offered, onRead);
+        return isRead(shard, offered.through(),
+                new Question(Urgency.ARCHIVE, Outcome.UNARCHIVED, _ -> offered, onRead));
     }
 
-    private boolean isRead(HostedShard shard, long through, Urgency urgency, Cover cover, Runnable onRead) {
+    private boolean isRead(HostedShard shard, long through, Question question) {
         Subject subject = new Subject(loop.directory.archive(), loop.store.trims().trimmed(shard.id),
                 Math.min(through, shard.replica.log().last().index()));
         if (subject.through <= subject.trimmed) {
@@ -121,7 +139,7 @@ final class LastReadings {
                                 ? new Reading(subject, loop.now())
                                 : old);
         if (!reading.isRead && !reading.isRunning && loop.now() - reading.endedAt >= reading.restNanos) {
-            new Job(shard, reading, urgency, cover, onRead).start();
+            new Job(shard, reading, question).start();
         }
         return reading.isRead;
     }
@@ -130,19 +148,15 @@ final class LastReadings {
     private final class Job implements Supplier<@Nullable Outcome> {
         private final HostedShard shard;
         private final Reading reading;
-        private final Urgency urgency;
-        private final Cover cover;
-        private final Runnable onRead;
+        private final Question question;
         private final VolumeBuffer buffer = new VolumeBuffer();
         private @Nullable ReadBack volumes;
         private int steps;
 
-        Job(HostedShard shard, Reading reading, Urgency urgency, Cover cover, Runnable onRead) {
+        Job(HostedShard shard, Reading reading, Question question) {
             this.shard = shard;
             this.reading = reading;
-            this.urgency = urgency;
-            this.cover = cover;
-            this.onRead = onRead;
+            this.question = question;
         }
 
         void start() {
@@ -151,7 +165,7 @@ final class LastReadings {
                 reading.advancedAt = loop.now();
             }
             reading.mustRepeat |= loop.now() - reading.advancedAt > LONGEST_BREAK_NANOS;
-            shared.lane().<Outcome>run(shard.id, urgency,
+            shared.lane().<Outcome>run(shard.id, question.urgency,
                     shared.lostObjects().<Outcome>watchingVolume(shard.id, this,
                             () -> volumes == null ? null : volumes.reached()),
                     () -> !shard.isDropped() && reading.equals(readings.get(shard)), this::onEnd);
@@ -164,9 +178,9 @@ final class LastReadings {
 
         private @Nullable Outcome begin() {
             LogPosition last = lastEvent();
-            ArchiveCertificate certificate = last == null ? null : cover.apply(last);
+            ArchiveCertificate certificate = last == null ? null : question.cover.apply(last);
             if (certificate == null) {
-                return last == null ? Outcome.READ : Outcome.UNARCHIVED;
+                return last == null ? Outcome.READ : question.uncovered;
             }
             Hash newest = certificate.statement().base();
             volumes = new ReadBack(set.histories.objects(shard.id), Objects.requireNonNullElse(reading.reached, newest),
@@ -201,14 +215,14 @@ final class LastReadings {
                 reading.restNanos = Math.clamp(2 * reading.restNanos, LEAST_REST_NANOS, MOST_REST_NANOS);
             } else if (outcome == Outcome.READ && !reading.mustRepeat) {
                 reading.isRead = true;
-                onRead.run();
+                question.onRead.run();
             } else {
                 if (outcome == Outcome.READ) {
                     reading.reached = null;
                     reading.mustRepeat = false;
                 }
                 reading.advancedAt = loop.now();
-                new Job(shard, reading, urgency, cover, onRead).start();
+                new Job(shard, reading, question).start();
             }
         }
     }

@@ -38,9 +38,9 @@ final class TrimSchedule {
     private final Loop loop;
     final BaseInstaller installer;
     final ReadBackIndex readBack;
-    private final LastReadings lastReadings;
     final BaseOffers offers;
     final EarlierSkips earlierSkips;
+    private final LastReadings lastReadings;
     private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
@@ -61,7 +61,7 @@ final class TrimSchedule {
         offers = new BaseOffers(set, proofs, readBack, earlierSkips, scrubber);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, earlierSkips::allowMove);
-        set.former.deleteOnlyIf(lastReadings::isArchived);
+        set.deleteOnlyOn(lastReadings);
         set.repairs.tell(this::onDamage);
     }
 

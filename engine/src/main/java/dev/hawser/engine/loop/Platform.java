@@ -4,6 +4,7 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import java.io.IOException;
 import java.util.List;
@@ -111,10 +112,11 @@ public interface Platform {
      * Keeps the events of some entries, durably, where an operator can read them. It waits for the disk, and is never called on the
      * loop.
      *
-     * @return where they are, or null if the entries hold no event
+     * @param removals the events that these cover are left out
+     * @return where they are, or null if the entries hold no event, erasure or deletion
      */
     @Nullable
-    String setAside(String name, Stream<Entry> entries) throws IOException;
+    String setAside(String name, Stream<Entry> entries, Coverage removals) throws IOException;
 
     /** What {@link #noteSearched} last stored in this data folder, or nothing. Both wait for the disk. */
     String searched() throws IOException;

@@ -9,7 +9,6 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.HistoryAnswer;
 import dev.hawser.peer.message.Message.HistoryAnswer.Hold;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  * is asked for the shard's history, and what that may lack is set aside. It may also be the last sound copy of a volume, so it waits for a read-back too.
  */
 public final class FormerReplicas {
-    /** It is asked until it passes. */
-    public interface ArchiveTest {
-        /** Whether the archive of a history has just given back a replica's entries through an index. */
-        boolean has(HostedShard shard, long through, Id128 history);
-    }
-
     private record Question(long id, long askedAt) {}
 
     private final ShardSet shards;
@@ -39,17 +32,12 @@ public final class FormerReplicas {
     private final Map<Integer, Question> questions = new TreeMap<>();
     /** The last answers. A reading can take hours, so the question is put again after it. */
     private final Map<Integer, RecoveryRecord> histories = new TreeMap<>();
-    private ArchiveTest archive = (_, _, _) -> false;
     private boolean linksAreStale;
 
     FormerReplicas(ShardSet shards, Loop loop, FailureDetector failureDetector) {
         this.shards = shards;
         this.loop = loop;
         this.failureDetector = failureDetector;
-    }
-
-    public void deleteOnlyIf(ArchiveTest test) {
-        archive = test;
     }
 
     /** Whether it can go with no question. The directory's can, since every node has its entries. */
@@ -72,7 +60,8 @@ public final class FormerReplicas {
                         .anyMatch(heartbeat -> heartbeat != null
                                 && heartbeat.directoryVersion() > loop.directory.version())
                 : !(shard.equals(kept.get(shard.id))
-                        && archive.has(shard, history.surelyShares(shard.replica.log().history()), history.id()));
+                        && shards.archive().hasAll(shard, history.surelyShares(shard.replica.log().history()),
+                                history.id()));
     }
 
     void keep(HostedShard shard) {

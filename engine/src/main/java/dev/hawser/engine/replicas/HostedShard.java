@@ -213,11 +213,8 @@ public final class HostedShard implements Observer {
         if (startedWhole && set.host.oldCopies.isLeftBehind(replica)) {
             loop.platform.log(
                     ReplicaDiagnosis.name(id) + ": this disk is from before its last move, so it is copied afresh");
-            if (set.former.mayBeRecovered(this)) {
-                new OverruledLogs(set).setAside(this, 0, set::replaceWithEmpty);
-            } else {
-                set.replaceWithEmpty(this);
-            }
+            new OverruledLogs(set).setAside(this, set.former.mayBeRecovered(this) ? 0 : Long.MAX_VALUE,
+                    set::replaceWithEmpty);
             return false;
         }
         removeCommitWaits(each -> each.pause.isOver());

@@ -319,7 +319,8 @@ final class LogAudit {
                         + " before it heard of their retirement may have been told what never happened"
                 : "this node had entries that its shards went on without, as after a put-back, so it copies those again");
         if (proved.ofRetirement) {
-            replace(shard, new Proven(signed, loop.now() + PROVEN_NANOS));
+            new OverruledLogs(set).dropMisled(shard,
+                    wrong -> replace(wrong, new Proven(signed, loop.now() + PROVEN_NANOS)));
         } else {
             new OverruledLogs(set).setAside(shard, 0,
                     halted -> replace(halted, new Proven(signed, loop.now() + PROVEN_NANOS)));

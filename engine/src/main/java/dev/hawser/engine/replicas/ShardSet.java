@@ -53,6 +53,7 @@ public final class ShardSet implements ShardsView {
     private Runnable directoryCommits = () -> {};
     private List<NodeEntry> auditedNodes = List.of();
     private BooleanSupplier logsNeeded = () -> false;
+    private @Nullable ArchiveEvidence archive;
     private boolean ledRecovered;
     private long deletions;
     private volatile boolean anyRecovered;
@@ -132,7 +133,15 @@ public final class ShardSet implements ShardsView {
         }
     }
 
-    /** No log is trimmed, or deleted after a move, while this holds. */
+    public void deleteOnlyOn(ArchiveEvidence evidence) {
+        archive = evidence;
+    }
+
+    ArchiveEvidence archive() {
+        return Objects.requireNonNull(archive);
+    }
+
+    /** While this holds, no entry is given up unless it has been set aside. */
     public void keepLogsWhile(BooleanSupplier needed) {
         logsNeeded = needed;
     }

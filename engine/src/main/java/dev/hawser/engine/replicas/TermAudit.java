@@ -64,7 +64,7 @@ final class TermAudit {
             disputes.remove(shard.id);
             loop.alarm("retired keys had taken this node's replica of " + ReplicaDiagnosis.name(shard.id)
                     + " to a term that the other members refuse, so it has dropped it and copies again");
-            set.replaceWithEmpty(shard);
+            new OverruledLogs(set).dropMisled(shard, set::replaceWithEmpty);
         } else if (now - dispute.askAt >= 0) {
             dispute.askAt = now + loop.timeouts.retry();
             placement.hosts().stream().filter(node -> node != loop.self())

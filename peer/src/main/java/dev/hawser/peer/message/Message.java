@@ -242,7 +242,7 @@ public sealed interface Message {
     /**
      * The volumes with the entries after one index, through a certificate's end, have been read back from the archive. From level 4.
      *
-     * @param again whether that was the second time, just before a trim
+     * @param again false. Earlier releases set it for the reading before a trim.
      */
     record ReadBack(int shard, ArchiveLocation store, boolean again, long after,
             LogPosition end) implements ForArchive {}

@@ -63,7 +63,13 @@ public final class Entry {
 
     /** All its events that have not been removed, section by section, as a client sees them. */
     public List<StoredEvent> events() {
-        return body.sections().stream().filter(section -> !section.hasStubs())
+        return events(Coverage.NONE);
+    }
+
+    /** The same without those that some removals cover. */
+    public List<StoredEvent> events(Coverage removals) {
+        return body.sections().stream().filter(section -> !section.hasStubs()
+                && removals.leaves(section.owner(), section.unsequenced().stream(), index()) == Remains.EVENTS)
                 .flatMap(section -> LongStream.rangeClosed(section.firstVersion(), section.lastVersion())
                         .mapToObj(version -> section.stored(version, index())))
                 .toList();

@@ -18,6 +18,7 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
@@ -383,11 +384,11 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public @Nullable String setAside(String name, Stream<Entry> entries) throws IOException {
+    public @Nullable String setAside(String name, Stream<Entry> entries, Coverage removals) throws IOException {
         if (machine.cannotSetAside) {
             throw new IOException("there is no room");
         }
-        return machine.setAside.addAll(entries.filter(entry -> entry.body().eventCount() > 0).toList())
+        return machine.setAside.addAll(entries.filter(entry -> !entry.events(removals).isEmpty()).toList())
                 ? name
                 : null;
     }

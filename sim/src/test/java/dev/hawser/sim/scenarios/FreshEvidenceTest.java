@@ -11,14 +11,18 @@ import static dev.hawser.sim.scenarios.Keepers.flipABit;
 import static dev.hawser.sim.scenarios.Keepers.keepLittle;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.world.Machine;
 import java.util.List;
 import java.util.function.Consumer;
@@ -126,6 +130,52 @@ class FreshEvidenceTest {
             s.world.archive.set(FaultyStore.Fault.DOWN, 1);
             s.c.start();
             assertKeepsUntilHealed(s);
+        });
+    }
+
+    /** The recovery keeps the archived events, so only the store's loss is a reason to set them aside. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFoundDiskAlsoSetsAsideWhatTheArchiveHasLost(boolean isLost) {
+        playArchived((s, _) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            s.run(2 * SECOND);
+            s.endChecks();
+            s.endsDown();
+            s.c.kill();
+            s.commit();
+            s.run(2 * SECOND);
+            Runnable findDisk = s.a.copyWithBundle();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            s.commit();
+            s.world.archive.hide(name -> isLost && name.matches(BODIES));
+            findDisk.run();
+            s.a.start();
+            s.until("it sets events aside", () -> !s.a.setAside.isEmpty());
+            assertEquals(isLost ? 22 : 1, s.a.setAside.stream()
+                    .filter(entry -> entry.events().getFirst().tenant().equals(Stage.TENANT)).count());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAReplicaThatRetiredKeysMisled(boolean isLost) {
+        playArchived((s, _) -> {
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.c);
+            s.rotate(s.a, s.b);
+            MisledReplicaTest.forgeAt(s, s.c, 2, stolen);
+            LogPosition forged = s.last(s.c);
+            IntStream.range(0, 10).forEach(_ -> s.commit(s.a, s.b));
+            s.world.archive.hide(name -> isLost && name.matches(BODIES));
+            s.network.heal();
+            s.within(30 * SECOND, "it drops its log", () -> !s.replica(s.c).log().holds(forged));
+            assertEquals(isLost, !s.c.setAside.isEmpty());
         });
     }
 

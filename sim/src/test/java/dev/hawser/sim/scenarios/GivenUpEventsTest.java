@@ -11,6 +11,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.message.Message;
@@ -25,6 +26,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -93,6 +95,34 @@ class GivenUpEventsTest {
             findDisk.run();
             s.a.start();
             s.within(5 * SECOND, "A has set its event aside", () -> hasSetAside(s.a));
+        });
+    }
+
+    /** Without the wait, A stops before it has stored that the erasure is committed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void anErasedEventIsNotSetAside(int waitSeconds) {
+        play(s -> {
+            new Archivist(s.world, s.operator).setArchive();
+            s.recover();
+            List<Runnable> putBacks = s.nodes.stream().map(Machine::copyWithBundle).toList();
+            Set<String> objects = Set.copyOf(Archiving.objects(s).keySet());
+            s.commit(s.nodes, new Request.Append(s.key, Stage.TENANT, "kept", 0, s.newAppend().events()));
+            new Removing(s).erase(Stage.STREAM);
+            s.run(waitSeconds * SECOND);
+            Runnable findDisk = s.a.copyWithBundle();
+            putBacks.forEach(Runnable::run);
+            Archiving.objects(s).keySet().retainAll(objects);
+            s.nodes.forEach(Machine::start);
+            s.commit();
+            assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(0));
+            s.commit();
+            findDisk.run();
+            s.a.start();
+            s.until("A has set its events aside", () -> !s.a.setAside.isEmpty());
+            assertEquals(List.of("kept"),
+                    s.a.setAside.stream().flatMap(entry -> entry.events().stream())
+                            .filter(event -> event.tenant().equals(Stage.TENANT)).map(StoredEvent::stream).toList());
         });
     }
 
