@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-client-core</artifactId>
+      <artifactId>hawser-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,6 +7,8 @@ import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,16 @@ public final class ClusterStatus {
         shards = topology.shards().mapToObj(shard -> new ShardStatus(shard, topology.placement(shard), new TreeMap<>()))
                 .toList();
         enter(reports, _ -> true);
+        shards.forEach(this::enterUnaware);
+    }
+
+    /** A member that does not even know of the order that gave it the shard has lost its disk, and has no replica to say so. */
+    private void enterUnaware(ShardStatus shard) {
+        Placement.Generation current = shard.placement().generations().get(shard.placement().settled());
+        current.voters().stream().map(reports::get)
+                .filter(report -> report != null && report.directoryVersion() < current.orderedAt())
+                .forEach(report -> shard.replicas().putIfAbsent(report.node(), new ReplicaStatus(shard.id(), 0, 0,
+                        RecoveryStatus.EMPTY, false, Configuration.founding(current.voters()), 0, 0)));
     }
 
     private void enter(Map<Integer, NodeStatus> told, IntPredicate wantedShards) {

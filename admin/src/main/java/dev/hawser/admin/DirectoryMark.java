@@ -8,15 +8,25 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A node's copy of the directory in a few bytes, by which copies are compared without fetching them. */
-public record DirectoryMark(int node, long version, int tenants, Hash topology, LeaderZones leaderZones) {
+/**
+ * A node's copy of the directory in a few bytes, by which copies are compared without fetching them.
+ *
+ * @param outdated whether the node has had a later copy, as its bundle shows
+ */
+public record DirectoryMark(int node, long version, int tenants, Hash topology, LeaderZones leaderZones,
+        boolean outdated) {
     private record Digested(Topology topology, Hash digest) {}
 
     /** A command that waits asks for the same mark again and again, and 600 nodes make half a megabyte. */
     private static volatile @Nullable Digested last;
 
     public static DirectoryMark of(int node, DirectoryView view) {
-        return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()), view.leaderZones());
+        return of(node, view, false);
+    }
+
+    public static DirectoryMark of(int node, DirectoryView view, boolean outdated) {
+        return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()), view.leaderZones(),
+                outdated);
     }
 
     boolean describes(DirectoryView view) {
@@ -38,10 +48,11 @@ public record DirectoryMark(int node, long version, int tenants, Hash topology, 
     public void write(WireWriter out) {
         topology.write(out.number(node).number(version).number(tenants));
         leaderZones.write(out);
+        out.bool(outdated);
     }
 
     static DirectoryMark read(WireReader in) {
         return new DirectoryMark(in.smallNumber(), in.number(), in.smallNumber(), Hash.read(in),
-                DirectoryView.readZones(in));
+                DirectoryView.readZones(in), in.hasMore() && in.bool());
     }
 }

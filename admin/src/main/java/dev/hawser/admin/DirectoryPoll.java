@@ -67,7 +67,11 @@ public record DirectoryPoll(AdminClient calls) {
         DirectoryQuorum quorum = calls.quorum();
         Set<Integer> asked = new TreeSet<>(quorum.members());
         asked.addAll(witnesses(held.topology()));
-        return Answers.until(asked, this::markOf, marks -> quorum.isAmong(nodes(newestAgreed(marks.values()))), GRACE)
+        return Answers
+                .until(asked, this::markOf,
+                        marks -> quorum.isAmong(
+                                nodes(newestAgreed(marks.values()).stream().filter(mark -> !mark.outdated()).toList())),
+                        GRACE)
                 .thenCompose(marks -> choose(held, marks.given()));
     }
 
@@ -102,7 +106,11 @@ public record DirectoryPoll(AdminClient calls) {
     }
 
     /** The marks of the topology that {@link Result} describes, the most advanced first. */
-    private List<DirectoryMark> newestAgreed(Collection<DirectoryMark> marks) {
+    private List<DirectoryMark> newestAgreed(Collection<DirectoryMark> given) {
+        // Emptied nodes stay where they began while nobody has what their bundles pin. They must not outvote a node that has more.
+        long newest = given.stream().mapToLong(DirectoryMark::version).max().orElse(0);
+        List<DirectoryMark> marks = given.stream().filter(mark -> !mark.outdated() || mark.version() == newest)
+                .toList();
         List<DirectoryMark> newestFirst = marks.stream()
                 .sorted(Comparator.comparingLong(DirectoryMark::version).reversed()).toList();
         List<Hash> topologies = newestFirst.stream().map(DirectoryMark::topology).toList();

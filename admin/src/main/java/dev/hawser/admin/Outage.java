@@ -35,6 +35,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
         /** Some have yet to join the history that the others are in, or cannot tell which to give up. */
         SPLIT("its members are in different histories"), OUTDATED(
                 "every copy in reach is older than what the directory or the archive shows"),
+        /** The members that count have yet to copy the log that a recovery chose, and its holder has restarted. */
+        INTERRUPTED("its recovery was interrupted"),
         /** No later restore could take a history that lacks the last one's first entry. */
         LOST_SINCE_RESTORE("no member in reach has a copy");
 
@@ -52,12 +54,27 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
             }
             List<NodeHistories> intact = shard.replicas().keySet().stream().filter(node -> !shard.hasLostData(node))
                     .map(status::histories).toList();
-            if (intact.stream().map(each -> each.of(shard.id())).distinct().count() > 1) {
+            // Without a majority that counts, an election needs the emptied members too.
+            boolean needsAll = !shard.survivesWithout(Set.of())
+                    && intact.size() >= Shards.majority(shard.members().size())
+                    && shard.replicas().keySet().containsAll(shard.voters());
+            if ((needsAll ? shard.voters().stream().map(status::histories) : intact.stream())
+                    .map(each -> each.of(shard.id())).distinct().count() > 1) {
                 return SPLIT;
             }
-            return !intact.isEmpty() && intact.stream().allMatch(each -> each.outdated().contains(shard.id()))
-                    ? OUTDATED
-                    : USABLE;
+            if (areOutdated(intact, shard)) {
+                return OUTDATED;
+            }
+            return shard.survivesWithout(Set.of())
+                    && shard.replicas().values().stream().allMatch(each -> each.leader() == 0)
+                    && areOutdated(shard.voters().stream().filter(shard::isRecovered).map(status::histories).toList(),
+                            shard)
+                                    ? INTERRUPTED
+                                    : USABLE;
+        }
+
+        private static boolean areOutdated(List<NodeHistories> nodes, ShardStatus shard) {
+            return !nodes.isEmpty() && nodes.stream().allMatch(each -> each.outdated().contains(shard.id()));
         }
     }
 
@@ -160,6 +177,9 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                 + Names.arguments(toName) + "`.";
         if (copies == Copies.SPLIT) {
             return first + "They agree on one within seconds if they can. If they do not, " + recover;
+        }
+        if (copies == Copies.INTERRUPTED) {
+            return first + "Unless an election ends this in seconds, " + recover;
         }
         if (copies == Copies.OUTDATED) {
             return first + (lostData.isEmpty()

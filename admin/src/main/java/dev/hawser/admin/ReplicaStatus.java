@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param leader the node that it sees at work as leader, or 0
  * @param writable whether it leads and takes appends
- * @param configuration the newest that it has committed
+ * @param configuration the newest that it has committed, but joint if it has no leader and must elect one in that way
  */
 public record ReplicaStatus(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
         Configuration configuration,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,14 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
 
     /** The sets that each need a majority: one, or two in the middle of a move. */
     public List<List<Integer>> electorates() {
-        Configuration configuration = configuration();
+        Configuration agreed = configuration();
+        // One member's word will do if an election may depend on its log.
+        Configuration configuration = replicas.values().stream().max(Comparator.comparingLong(ReplicaStatus::last))
+                .map(ReplicaStatus::configuration)
+                .filter(own -> own.joint() && own.generation() >= Math.max(agreed.generation(), placement.settled())
+                        && Stream.concat(own.voters().stream(), own.incoming().stream()).allMatch(placement::hosts)
+                        && leader() == 0)
+                .orElse(agreed);
         return configuration.joint()
                 ? List.of(configuration.voters(), configuration.incoming())
                 : List.of(configuration.voters());

@@ -35,7 +35,7 @@ public record NodeReport(int node, long boot, long keyRank, long directoryVersio
      *
      * @param leader the leader that this replica believes to be at work, or 0
      * @param writable whether this replica leads, and an append to it can commit
-     * @param configuration the committed one
+     * @param configuration the committed one, but joint if it has no leader and must elect one in that way
      * @param appended entries committed here since this node started: a measure of load
      * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does
      * @param outdated whether the shard cannot go on from its log without a recovery

@@ -18,9 +18,11 @@ import dev.hawser.engine.replicas.ReplicaHost;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /** Puts together a {@link NodeReport}, on the loop. */
 record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas former, FailureDetector failureDetector,
@@ -49,9 +51,21 @@ record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas f
                 && DiskSpace.hasRoom(replica, loop.self())
                 && (shard.id != Shards.DIRECTORY || directoryWriter.isPublishing(replica));
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
-                replica.incarnation().recoveryStatus(), writable, log.committedConfiguration(), log.committed(),
+                replica.incarnation().recoveryStatus(), writable, configuration(replica), log.committed(),
                 log.last().index(), shard.committed() - shard.firstCommit,
                 shard.trouble(), replica.history().id(), host.isOutdated(replica), host.awaitsArchive(replica));
+    }
+
+    /** A move's joint step binds elections before it commits, and it may never commit. */
+    private static Configuration configuration(Replica replica) {
+        Configuration committed = replica.log().committedConfiguration();
+        Configuration newest = replica.log().configuration();
+        return replica.isLed() || !newest.joint()
+                ? committed
+                : newest.withMembers(newest.members().stream()
+                        .map(each -> Objects.requireNonNullElse(committed.member(each.node()),
+                                new Configuration.Member(each.node(), 0, 0)))
+                        .toList());
     }
 
     private boolean isRecoveredOrJoining(HostedShard shard) {

@@ -15,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -85,6 +86,36 @@ class GrowthTest {
             cluster.stop(4);
             cluster.refused("shards rebalance --measure 0", "node 4 gave no answer");
             assertEquals(List.of(1), cluster.running(1).engine().directory().topology().placement(0).target());
+        }
+    }
+
+    /** The emptied nodes know only the founding one, and cannot reach the order that their bundles pin. */
+    @Test
+    void aGrownClusterIsRecoveredFromItsFirstNode() throws Exception {
+        try (var cluster = found(1)) {
+            cluster.ok("tenant create acme");
+            assertEquals(0, cluster.run(cluster.profile, new byte[]{'1'}, "append acme s").exit());
+            add(cluster, 2, 3);
+            cluster.ok("shards rebalance --measure 0");
+            cluster.awaitAtRest();
+            cluster.stop(1);
+            cluster.await("the others serve", () -> !cluster.run("status").out().contains("DOWN"));
+            cluster.ok(
+                    "node add --host 127.0.0.1 --zone z4 --port " + Ports.freeBase(1) + " --out " + cluster.bundle(4));
+            cluster.await("both have pinned it",
+                    () -> IntStream.of(2, 3).mapToObj(node -> cluster.running(node).engine().directory())
+                            .allMatch(copy -> copy.topology().hasNode(4)
+                                    && copy.pinned().index() >= copy.topology().node(4).since()));
+            cluster.stop(2, 3);
+            cluster.emptyDisk(2);
+            cluster.emptyDisk(3);
+            cluster.start(1, 2, 3);
+
+            cluster.awaitSaying("node vouch --accept-loss 2 3");
+            var recovery = CompletableFuture.supplyAsync(() -> cluster.ok("node vouch --accept-loss 2 3 --gone 4"));
+            LostMajorityTest.restartWhenStopped(cluster, 2, 3);
+            recovery.get();
+            assertEquals("1", cluster.ok("read acme s --raw").out());
         }
     }
 

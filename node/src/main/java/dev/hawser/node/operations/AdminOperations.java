@@ -259,7 +259,7 @@ public final class AdminOperations {
         }
         return body.length > 0 && !engine.failureDetector().hasSyncedDirectory(self, view.version())
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node has yet to store its copy of the directory")
-                : result(DirectoryMark.of(self, view)::write);
+                : result(DirectoryMark.of(self, view, !directory.hasReachedPin())::write);
     }
 
     /** Below the second level it refuses as a release without this operation does. */

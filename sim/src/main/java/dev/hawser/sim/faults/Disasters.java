@@ -4,6 +4,7 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.admin.ClusterStatus;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
@@ -36,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class Disasters {
     private final Ledgers ledgers;
     private final OneHistory check;
     private final List<Machine> members;
+    private final SafeToStop safeToStop;
     /** Those that the members hold. */
     private final List<Integer> shards;
     private final List<LostDisk> lostDisks = new ArrayList<>();
@@ -79,6 +83,7 @@ public final class Disasters {
         ledgers = new Ledgers(world, operator);
         check = new OneHistory(world);
         members = List.copyOf(world.machines().subList(0, world.shape.replicas()));
+        safeToStop = new SafeToStop(world, members.stream().map(machine -> machine.node).toList());
         shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed()
                 .toList();
     }
@@ -125,6 +130,8 @@ public final class Disasters {
                 default -> dice.shuffled(lostDisks).stream().limit(dice.among(1, 2)).forEach(this::replaceDisk);
             }
             ledgers.run(dice.spread(10 * MILLI, 5 * SECOND));
+            safeToStop.check(shards.stream().flatMap(this::serving)
+                    .flatMap(leader -> Stream.ofNullable(committed(leader))).toList());
         }
         nemesis.stop();
         world.unwatch(nemesis);
@@ -266,7 +273,7 @@ public final class Disasters {
             if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
                 throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));
             }
-            recover(shard, putsBack, Objects.requireNonNull(before.get(shard)));
+            recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
         }
         flushed.clear();
         unsound.addAll(members);
@@ -288,37 +295,63 @@ public final class Disasters {
         return replicas(shard).filter(Replica::takesProposals);
     }
 
-    /** Runs the command until the shard serves. It may die half-way, and a node may crash under it. */
-    private void recover(int shard, boolean putsBack, Fact before) {
+    /** A founder that has restarted needs that, if a member is away. */
+    private void vouchIfAdvised(int shard) {
+        ClusterStatus status = new Survey(world).look();
+        if (status.needsAnOperator(shard) && !status.needsRecovery(status.shard(shard))) {
+            members.stream().flatMap(machine -> Stream.ofNullable(machine.boot())).forEach(operator::vouch);
+        }
+    }
+
+    /** Runs the command until the shard serves. It may die half-way, and a node may pause or crash under it. */
+    private void recover(int shard, boolean putsBack, List<Machine> lost, Fact before) {
         Catalog catalog = new Catalog(world.archive.faultless(), 0);
         List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica)))
                 .filter(fact -> OneHistory.holds(before, fact)).toList();
         boolean refused = false;
+        Set<RecoveryRecord> records = new HashSet<>();
         for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
             boolean stumbles = tries <= 2 && dice.oneIn(4);
             Salvager salvager = new Salvager(world, operator, putsBack,
                     refused ? List.of(longestCopyOf(before).node) : List.of());
-            RecoveryRecord record = salvager.recover(shard, salvager.inReach(),
-                    salvager.archived(catalog, shard),
-                    signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
+            Boot paused = tries == 1 && dice.oneIn(2) ? dice.pick(members).boot() : null;
+            if (paused != null) {
+                paused.pause(true);
+                world.scheduler.after(dice.nextLong(8 * SECOND), () -> paused.pause(false));
+            }
+            List<Boot> nodes = salvager.agreed(shard,
+                    lost.stream().map(machine -> machine.node).collect(Collectors.toSet()));
+            RecoveryRecord record = nodes == null
+                    ? null
+                    : salvager.recover(shard, nodes, salvager.archived(catalog, shard),
+                            signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
+            Stream.ofNullable(record).forEach(records::add);
+            if (nodes == null && !records.isEmpty()) {
+                vouchIfAdvised(shard);
+            } else if (record != null && !stumbles) {
+                safeToStop.check(survived);
+            }
             if (stumbles && dice.oneIn(2)) {
                 world.scheduler.run(dice.spread(MILLI, SECOND));
                 Machine machine = dice.pick(members);
                 machine.cutPower();
                 machine.start();
             }
-            if (world.scheduler.runUntil(() -> serving(shard).anyMatch(replica -> replica.history().equals(record)),
+            Predicate<Replica> recovered = replica -> record == null
+                    ? records.contains(replica.history())
+                    : replica.history().equals(record);
+            if (world.scheduler.runUntil(() -> serving(shard).anyMatch(recovered),
                     (record == null ? 3 : 20) * SECOND)) {
                 Fact first = Objects.requireNonNull(committed(
-                        serving(shard).filter(replica -> replica.history().equals(record)).findFirst().orElseThrow()));
+                        serving(shard).filter(recovered).findFirst().orElseThrow()));
                 if (!survived.stream().allMatch(fact -> OneHistory.holds(first, fact))) {
                     throw new Violation("best copy", first + " goes on without one of " + survived);
                 }
                 check.goesOnFrom(first);
                 return;
             }
-            refused = record == null;
-            if (!refused && !stumbles) {
+            refused = nodes != null && record == null;
+            if (record != null && !stumbles) {
                 break;
             }
         }

@@ -1,5 +1,7 @@
 package dev.hawser.sim.faults;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.LossConsent;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.directory.Directory;
@@ -18,7 +20,6 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Scheduler;
 import dev.hawser.sim.world.World;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,8 +57,23 @@ public final class Salvager {
 
     /** The shard's records, as the node with the best copy of the directory gives them to the command. */
     public List<RecoveryRecord> archived(Catalog catalog, int shard) {
-        Directory best = directory(inReach());
+        Directory best = Survey.bestDirectory(inReach());
         return new StoreGate(catalog, best, new Proofs(best), _ -> {}).recoveries(catalog.recoveries(shard).stream());
+    }
+
+    /** As the command begins: the nodes that answer, or null if what they say calls for no recovery, or forbids one. */
+    public @Nullable List<Boot> agreed(int shard, Set<Integer> named) {
+        List<Boot> running = List.copyOf(world.network.running());
+        ClusterStatus status = new Survey(world).look(running);
+        LossConsent consent = new LossConsent(named, Set.copyOf(stopped()), putBack);
+        String objection = consent.asksToRecover(status, status.shard(shard))
+                ? consent.objection(status, status.shard(shard))
+                : "it needs none";
+        if (objection != null) {
+            world.trace(() -> "operator: shard " + shard + " is not recovered, since " + objection);
+            return null;
+        }
+        return running.stream().filter(boot -> status.reports().containsKey(boot.node())).toList();
     }
 
     public List<Boot> inReach() {
@@ -75,7 +91,7 @@ public final class Salvager {
             Consumer<RecoveryRecord> signed, Predicate<Boot> handed) {
         boolean mayLackOrders = shard == Shards.DIRECTORY
                 || nodes.stream().noneMatch(boot -> boot.leads(Shards.DIRECTORY));
-        Directory best = directory(nodes);
+        Directory best = Survey.bestDirectory(nodes);
         NodeOrders applied = RosterEntries.appliedIn(best.audit());
         if (mayLackOrders
                 && (operator.roster().hasGivenUp(applied) || !SilentNodes
@@ -135,20 +151,10 @@ public final class Salvager {
     }
 
     private static Topology topology(List<Boot> nodes) {
-        return directory(nodes).topology();
-    }
-
-    private static Directory directory(List<Boot> nodes) {
-        return nodes.stream().map(boot -> boot.engine().directory()).max(Comparator.comparingLong(Directory::version))
-                .orElseThrow();
+        return Survey.bestDirectory(nodes).topology();
     }
 
     private <T> Map<Integer, T> ask(List<Boot> nodes, Function<RecoverySteps, T> step) {
-        Map<Integer, T> answers = new TreeMap<>();
-        for (Boot boot : nodes) {
-            var _ = boot.engine().recover(step).thenAccept(answer -> answers.put(boot.node(), answer));
-        }
-        world.scheduler.runUntil(() -> answers.size() == nodes.size(), PATIENCE);
-        return answers;
+        return new Survey(world).ask(nodes, engine -> engine.recover(step), PATIENCE);
     }
 }
