@@ -381,10 +381,12 @@ public final class Archiver {
         boolean stale = retired || backlog.overtakenAt == through(newest)
                 || !shard.replica.log().committedHistory()
                         .equals(backlog.published == null ? RecoveryRecord.NONE : backlog.published.history());
-        backlog.flushes
-                .removeIf(
-                        flush -> !stale && flush.isMet(backlog.look, backlog.published) && flush.done().complete(null));
-        if (!stale && !backlog.look.hasEvent() && backlog.wantedEnd() == 0) {
+        // Without the mark that follows them, a restore would count the age of the last events from the start again.
+        long mark = loop.store.rulings(shard.id).times().lastIndex();
+        boolean lacksMark = mark > through(newest);
+        backlog.flushes.removeIf(flush -> !stale && !(lacksMark && mark <= flush.index())
+                && flush.isMet(backlog.look, backlog.published) && flush.done().complete(null));
+        if (!stale && !lacksMark && !backlog.look.hasEvent() && backlog.wantedEnd() == 0) {
             backlog.waitingSince = null;
             return false;
         }

@@ -1,5 +1,6 @@
 package dev.hawser.engine.removals;
 
+import dev.hawser.consensus.DiskSpace;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
@@ -16,6 +17,7 @@ import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -166,7 +168,11 @@ public final class Enforcer {
         Duties duties = duties(shard.id);
         Rulings rulings = loop.store.rulings(shard.id);
         Objections objections = new Objections(loop, shard);
+        // What full disks have left is kept for orders and elections.
+        boolean hasRoom = loop.store.health() == Store.Health.OK && DiskSpace.allowsCommits(shard.replica);
         Ruling next = wanted(tenant, rulings, duties.unapproved.remove(tenant.id())).stream()
+                .filter(ruling -> hasRoom
+                        || !(ruling instanceof Removal removal && removal.scope() == Removal.Scope.PREFIX))
                 .filter(ruling -> !rulings.reflects(ruling) && objections.to(ruling, null) == null).findFirst()
                 .orElse(null);
         if (next instanceof Removal removal) {

@@ -64,8 +64,9 @@ final class MarkSchedule {
                 ? TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt)
                 : nowMillis - times.newest().timeMillis();
         boolean isFirstWanted = times.marks().isEmpty() && intervalMillis < LONGEST_MILLIS;
-        boolean isDue = (sinceMillis >= intervalMillis || isFirstWanted)
-                && hasEventsAfter(shard, times.newest().through());
+        // The search goes on between marks, so that it sees entries before they are trimmed.
+        boolean isDue = hasEventsAfter(shard, times.newest().through())
+                && (sinceMillis >= intervalMillis || isFirstWanted);
         if (!isDue && !wereClocksFast(times, nowMillis)) {
             return null;
         }

@@ -133,12 +133,15 @@ final class Erasures {
         }
 
         private void decide(long version, Store.@Nullable Slot removal) {
+            Reply.Failure noRoom = shard.isDropped() ? null : FullDisks.refusal(shard.replica, shards, 0);
             if (!shard.isAnswering() || !shard.row.leadsIn(term)) {
                 end(shard.refusal());
             } else if (removal != null) {
                 confirm(removal.position(), false, true);
             } else if (version == Removal.ERASED_VERSION) {
                 end(shard.refusal());
+            } else if (noRoom != null) {
+                end(noRoom);
             } else {
                 approvals.propose(shard,
                         Removal.ofStream(tenantId, request.tenant(), request.stream(),

@@ -282,6 +282,33 @@ class RemovalOrdersTest {
     }
 
     @Test
+    void aFlushArchivesTheMarkThatDatesEventsWhichAreAlreadyArchived() {
+        Removing.play((s, r) -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.flushAll();
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
+            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
+            archivist.flushAll();
+            assertTrue(s.replica(s.a).log().archived().through() >= s.a.boot().store().rulings(0).times().lastIndex());
+        });
+    }
+
+    @Test
+    void fullDisksTakeNeitherErasuresNorExpiries() {
+        Removing.play((s, r) -> {
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 8)));
+            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
+            s.nodes.forEach(node -> node.disk.setCapacity(node.disk.usedBytes() + 8000));
+            s.run(3 * SECOND);
+            assertRefused(s.ask(s.leader(s.nodes), s.newAppend()), ErrorCode.DISK_FULL);
+            assertRefused(r.tryErase(STREAM), ErrorCode.DISK_FULL);
+            s.never(10 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
+            s.nodes.forEach(node -> node.disk.setCapacity(Long.MAX_VALUE));
+            s.until("the events expire", () -> !r.committed(Removal.class).isEmpty());
+        });
+    }
+
+    @Test
     void twoHundredTenantsOfOneShardExpireWithinSeconds() {
         Removing.play((s, r) -> {
             s.operator.order(IntStream.range(0, 200).boxed().<Change>flatMap(number -> Stream.of(
