@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to an answer, over however many attempts. Once submitted, only its I/O thread touches it. */
@@ -52,6 +53,10 @@ final class PendingCall {
     boolean probe;
     /** Whether its caller must not be told "duplicate" of events that an earlier attempt may have written. */
     boolean strict;
+    /** The reply that ends it, while it waits for its other attempts. It is then sent nowhere else. */
+    @Nullable
+    Reply lastWord;
+    long lastWordAt;
     /** The last node that answered. */
     @Nullable
     Identity answeredBy;
@@ -185,14 +190,13 @@ final class PendingCall {
         return !abandoned.isEmpty() && abandoned.remove(channel);
     }
 
-    void awaitFirstAbandoned() {
-        active = abandoned.remove(0);
-    }
-
-    /** Whether a strict call is told "duplicate" while another of its attempts is unanswered. */
-    boolean mayBeOwnDuplicate(Reply reply) {
-        return (isInDoubtOf(reply) || (strict && tally != null && tally.hasDuplicate()))
-                && (active != null || !abandoned.isEmpty());
+    /** Whether an append would end as unknown only for want of answers that nodes may be about to give. */
+    boolean gainsByWaiting(Reply reply) {
+        if (!isAppend() || probe || mayHaveRun || (active == null && abandoned.isEmpty())) {
+            return false;
+        }
+        return Stream.concat(Stream.ofNullable(active), abandoned.stream()).noneMatch(NodeChannel::isLongSilent)
+                && !forCaller(reply, true).equals(forCaller(reply, false));
     }
 
     private boolean isInDoubtOf(Reply reply) {
@@ -208,10 +212,14 @@ final class PendingCall {
             abandoned.get(i).forget(this);
             mayHaveRun = true;
         }
+        return forCaller(reply, mayHaveRun);
+    }
+
+    private Reply forCaller(Reply reply, boolean anotherMayHaveRun) {
         if (tally != null && !tally.isEmpty()) {
-            return tally.conclude(mayHaveRun, strict);
+            return tally.conclude(anotherMayHaveRun, strict);
         }
-        if (mayHaveRun && isInDoubtOf(reply)) {
+        if (anotherMayHaveRun && isInDoubtOf(reply)) {
             return Outcomes.SAVED_BY_EITHER;
         }
         if (!(reply instanceof Reply.Failure failure)) {
@@ -221,7 +229,7 @@ final class PendingCall {
         if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
             return writes ? failure : Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message());
         }
-        if (writes && mayHaveRun && !provesNeverWritten(failure)) {
+        if (writes && anotherMayHaveRun && !provesNeverWritten(failure)) {
             return isAppend()
                     ? Outcomes.unknown(failure)
                     : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,

@@ -66,7 +66,8 @@ final class Router implements NodeChannel.Observer {
 
     void dispatch(PendingCall call) {
         // A call that is out of time stays unsent, so that it fails for certain instead of as unknown.
-        if (call.done || expire(call, ioThread.now()) || !hasRoutes(call) || !metadataFetcher.prepare(call)
+        if (call.done || settles(call) || expire(call, ioThread.now()) || !hasRoutes(call)
+                || !metadataFetcher.prepare(call)
                 || retries.holdBack(call)) {
             return;
         }
@@ -182,7 +183,7 @@ final class Router implements NodeChannel.Observer {
     /** Ends the call if it is out of time, and otherwise looks elsewhere if its node is taking too long. */
     void review(PendingCall call, long now) {
         NodeChannel channel = call.active;
-        if (call.done || call.split || expire(call, now) || channel == null || call.probe) {
+        if (call.done || call.split || settles(call) || expire(call, now) || channel == null || call.probe) {
             return;
         }
         if (call.shard != PendingCall.NO_SHARD) {
@@ -309,15 +310,7 @@ final class Router implements NodeChannel.Observer {
     }
 
     private void served(NodeChannel channel, PendingCall call, Reply reply) {
-        boolean wasAwaited = call.attemptEnded(channel, false);
-        if (call.mayBeOwnDuplicate(reply)) {
-            // Only the attempt that is still unanswered can tell whether it wrote the events.
-            if (wasAwaited) {
-                call.awaitFirstAbandoned();
-                retries.found(call);
-            }
-            return;
-        }
+        call.attemptEnded(channel, false);
         hedges.answered(call, ioThread.now());
         if (call.request instanceof Request.Write append) {
             channel.appends.acknowledged(append.tenant(), call.startedAt, ioThread.now());
@@ -353,6 +346,7 @@ final class Router implements NodeChannel.Observer {
             if (!failure.code().isPassing()) {
                 call.refusalNanos = Math.min(ioThread.now() - call.startedAt, QUEUED_PATIENCE_NANOS);
             }
+            settles(call);
             return;
         }
         // A refusal is for new arrivals. An append that has already been kept waiting is seen through.
@@ -460,7 +454,22 @@ final class Router implements NodeChannel.Observer {
 
     private void answer(PendingCall call, Reply reply) {
         retries.found(call);
-        ioThread.finish(call, reply);
+        if (call.lastWord == null || !(reply instanceof Reply.Failure)) {
+            call.lastWord = reply;
+            call.lastWordAt = ioThread.now();
+        }
+        settles(call);
+    }
+
+    /** Whether the call has its last word. It ends unless that would be "unknown" for the sake of a copy that is still out. */
+    private boolean settles(PendingCall call) {
+        Reply last = call.lastWord;
+        if (last != null && !call.done && (ioThread.now() - call.deadline >= 0
+                || ioThread.now() - call.lastWordAt > QUEUED_PATIENCE_NANOS || !call.gainsByWaiting(last))) {
+            retries.found(call);
+            ioThread.finish(call, last);
+        }
+        return last != null;
     }
 
     @Override

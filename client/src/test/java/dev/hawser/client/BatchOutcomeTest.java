@@ -39,6 +39,18 @@ class BatchOutcomeTest extends ClientFixture {
                 .send(new Request.Batch(MockCluster.KEY, "t", List.of(new StreamAppend("s", event("a"))))).join());
     }
 
+    @Test
+    void whatFollowsAConflictIsSkippedOnceASlowNodeHasRefusedItsCopy() {
+        Reply conflict = new Reply.Batch(List.of(refusal(ErrorCode.VERSION_CONFLICT), Reply.Failure.SKIPPED));
+        hurried();
+        cluster.refusalMillis = 2000;
+        cluster.script = (node, request) -> request instanceof Request.Batch
+                ? node == 1 ? refusal(ErrorCode.MISROUTED) : conflict
+                : null;
+        assertEquals(conflict, client.send(new Request.Batch(MockCluster.KEY, "t",
+                List.of(new StreamAppend("s", event("a")), new StreamAppend("s", event("b"))))).join());
+    }
+
     /** The first two appends share a stream. One word alone is a failure of the whole attempt. */
     @ParameterizedTest
     @CsvSource({"false, new outcome_unknown new, duplicate new duplicate, new new new",

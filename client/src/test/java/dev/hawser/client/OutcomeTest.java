@@ -1,8 +1,8 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +61,8 @@ class OutcomeTest extends ClientFixture {
         onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : new Reply.Appended(1, "token", 0));
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         client.sendStrictly(new Request.Append(MockCluster.KEY, "t", "s", 0, event("a")), reply::complete);
-        await(() -> reply.isDone() || cluster.got(Request.Append.class).size() > 2);
+        await(() -> reply.isDone() || cluster.got(Request.Append.class).size() > 1);
+        assertThrows(TimeoutException.class, () -> reply.get(1, TimeUnit.SECONDS));
         cluster.node(1).answerLate();
         assertEquals(new Reply.Appended(1, "token", 1), reply.join());
     }

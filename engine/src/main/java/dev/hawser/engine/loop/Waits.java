@@ -1,6 +1,9 @@
 package dev.hawser.engine.loop;
 
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Bounded waits on the loop. Each ends once: when it is woken, or else at its deadline. */
@@ -11,7 +14,7 @@ public final class Waits {
         private @Nullable Runnable woken;
         private @Nullable Runnable expired;
 
-        private Wait(long deadline, Runnable woken, Runnable expired) {
+        Wait(long deadline, Runnable woken, Runnable expired) {
             this.deadline = deadline;
             this.woken = woken;
             this.expired = expired;
@@ -31,6 +34,30 @@ public final class Waits {
             expired = null;
             if (task != null) {
                 task.run();
+            }
+        }
+    }
+
+    /** Waits for one thing, which end in about the order in which they began. */
+    public static final class Line {
+        private final Queue<Wait> waits = new ArrayDeque<>(0);
+
+        public void add(Wait wait) {
+            while (!waits.isEmpty() && waits.element().isOver()) {
+                waits.remove();
+            }
+            waits.add(wait);
+        }
+
+        public boolean isEmpty() {
+            return waits.isEmpty();
+        }
+
+        public void wakeAll() {
+            if (!waits.isEmpty()) {
+                List<Wait> waiting = List.copyOf(waits);
+                waits.clear();
+                waiting.forEach(Wait::wake);
             }
         }
     }

@@ -23,8 +23,6 @@ import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.NotInMemoryException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,7 +53,7 @@ public final class Appends implements HostedShard.Listener {
     private final Loop loop;
     private final Shared shared;
     /** Waiting for a leader to be known or ready. */
-    private final List<Waits.Wait> parked = new ArrayList<>(0);
+    private final Waits.Line parked = new Waits.Line();
     private final Quotas quotas = new Quotas();
     private final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
 
@@ -265,7 +263,6 @@ public final class Appends implements HostedShard.Listener {
             append.answer(shard.refusal());
         } else {
             // An election is under way. Its end answers sooner than the client's next guess would.
-            parked.removeIf(Waits.Wait::isOver);
             parked.add(set.waits.until(append.deadline, () -> submit(append), () -> append.answer(shard.refusal())));
         }
     }
@@ -420,11 +417,7 @@ public final class Appends implements HostedShard.Listener {
     public void onChange() {
         proposer.answerCommitted();
         proposer.review();
-        if (!parked.isEmpty()) {
-            List<Waits.Wait> waiting = List.copyOf(parked);
-            parked.clear();
-            waiting.forEach(Waits.Wait::wake);
-        }
+        parked.wakeAll();
     }
 
     /** Whether appends wait for an election whose end this node can no longer hear of. */
