@@ -49,7 +49,8 @@ public final class Sparing {
                             .map(Placement.Generation::voters))
                     .filter(voters -> !Collections.disjoint(voters, nodes))
                     .forEach(voters -> sparing.judge(shard, voters));
-            if (nodes.contains(status.bestCopyElsewhere(shard))) {
+            if (nodes.contains(status.bestCopyElsewhere(shard))
+                    || (shard.hasLostAMajority() && !Collections.disjoint(status.mayHaveMore(shard), nodes))) {
                 sparing.needing.add(shard.id());
             }
         }
@@ -92,7 +93,7 @@ public final class Sparing {
     /** A move does not go on until its newcomers are fit, so only those who vote already can be in doubt. */
     private void judge(ShardStatus shard, List<Integer> voters) {
         List<Integer> staying = voters.stream().filter(node -> !nodes.contains(node)).toList();
-        List<Integer> voting = staying.stream().filter(shard.configuration()::isVoter).toList();
+        List<Integer> voting = staying.stream().filter(shard.voters()::contains).toList();
         Map<Integer, Doubt> uncounted = new TreeMap<>();
         voting.forEach(node -> uncounted.compute(node, (_, _) -> doubtOf(shard, node)));
 

@@ -198,6 +198,18 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void soIsOneThatCannotBeAsked() {
+        topology = topology(8, 1);
+        List<Integer> voters = topology.placement(0).current();
+        List<Integer> newcomers = IntStream.rangeClosed(1, 8).filter(node -> !voters.contains(node)).boxed().toList();
+        edit(edit -> edit.place(new Change.Place(0, 0, newcomers)));
+        down.add(newcomers.getFirst());
+        assertFalse(status().shardsNeeding(down).contains(0));
+        restart(RecoveryStatus.EMPTY, voters.toArray(Integer[]::new));
+        assertTrue(status().shardsNeeding(down).contains(0));
+    }
+
+    @Test
     void aRestoredShardWithNoCopyNeedsAnotherRestore() {
         restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4, 5);
         IntStream.rangeClosed(1, 5).forEach(node -> logEnds.put(node, 0L));

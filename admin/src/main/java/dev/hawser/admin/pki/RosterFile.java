@@ -28,9 +28,9 @@ public record RosterFile(Path path) {
         }
         SettingsFile file = new SettingsFile(path, "roster",
                 List.of("node", "admission", "departure", "given-up", "fewest-members"));
+        var _ = file.required("fewest-members", Integer::valueOf);
         return new Roster(Set.copyOf(file.all("node", Integer::valueOf)),
-                new NodeOrders(orders(file, "admission"), orders(file, "departure"), orders(file, "given-up")),
-                file.required("fewest-members", Integer::valueOf));
+                new NodeOrders(orders(file, "admission"), orders(file, "departure"), orders(file, "given-up")));
     }
 
     private static Set<Id128> orders(SettingsFile file, String name) throws IOException {
@@ -49,7 +49,7 @@ public record RosterFile(Path path) {
                 .collect(Collectors.joining());
     }
 
-    /** The required line comes last, so a copy that was cut short is refused. Callers take turns. */
+    /** The required line comes last, so a copy that was cut short is refused. Its value has the release before wait for every node too. Callers take turns. */
     public Roster add(Roster entries) throws IOException {
         Roster roster = load().plus(entries);
         StringBuilder text = new StringBuilder("# A recovery needs this file. Keep it with the authority file.\n");
@@ -57,7 +57,7 @@ public record RosterFile(Path path) {
         text.append(lines("admission", roster.orders().admissions()))
                 .append(lines("departure", roster.orders().departures()))
                 .append(lines("given-up", roster.orders().givenUp()));
-        PrivateFiles.replace(path, text + "fewest-members = " + roster.fewestMembers() + "\n");
+        PrivateFiles.replace(path, text + "fewest-members = 1\n");
         return roster;
     }
 }

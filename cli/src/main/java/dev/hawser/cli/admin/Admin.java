@@ -210,7 +210,7 @@ public final class Admin implements AutoCloseable {
     /** In the name of the profile's credential, if the cluster's level has such orders. */
     private byte[] sign(SignedCommand command, Duration patience) {
         Authority authority = authority();
-        secrets.addToRoster(cluster(), RosterEntries.of(command, evidence.lastSeen()));
+        secrets.addToRoster(cluster(), RosterEntries.of(command));
         Key key = Key.parse(profile.key());
         return key != null && evidence.isPastFirstLevel(patience)
                 ? command.sign(cluster(), key, authority.epoch(), authority.signingKey())

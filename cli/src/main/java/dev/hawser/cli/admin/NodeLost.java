@@ -4,9 +4,12 @@ import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.LostDisk;
@@ -108,8 +111,9 @@ public final class NodeLost extends AdminCommand {
     /** Tells the nodes that answer for the first time, and returns those that took it. An old or empty disk may refuse. */
     private Set<Integer> declare(Admin admin) throws InterruptedException {
         ClusterStatus status = checkedSurvey(admin);
-        List<Integer> fresh = status.reports().keySet().stream().filter(node -> !asked.contains(node)).toList();
-        asked.addAll(fresh);
+        List<Integer> fresh = status.reports().values().stream()
+                .filter(report -> asked.add(report.node()) && !wouldCountAnEmptyDisk(report))
+                .map(NodeStatus::node).toList();
         Authority authority = admin.authority();
         SecureRandom random = new SecureRandom();
         Answers<byte[]> answers = Admin.await(admin.calls().declareLost(fresh, told -> {
@@ -119,6 +123,12 @@ public final class NodeLost extends AdminCommand {
         }));
         answers.failed().forEach((node, why) -> terminal().note("hawser: node " + node + " did not take it: " + why));
         return answers.given().keySet();
+    }
+
+    /** On a node's first start, the release before takes the statement as leave to begin its shards from nothing. */
+    private static boolean wouldCountAnEmptyDisk(NodeStatus report) {
+        return report.version().newestLevel() < Build.FIFTH_LEVEL
+                && report.replicas().stream().anyMatch(ReplicaStatus::isBlank);
     }
 
     private String action() {

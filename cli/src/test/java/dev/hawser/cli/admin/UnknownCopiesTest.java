@@ -36,6 +36,10 @@ class UnknownCopiesTest {
             paused.set(false);
             cluster.ok(command);
             assertEquals("7", cluster.ok("read acme account --raw").out());
+
+            // A run that has nothing to recover still succeeds only if it sees the shard serve.
+            List.of(2, 3).forEach(node -> silence(cluster, node, () -> true));
+            cluster.refused(command + " --timeout 1", "Still down: shard 0");
         }
     }
 
@@ -81,6 +85,8 @@ class UnknownCopiesTest {
             String advice = cluster.ok("status").out();
             assertFalse(advice.contains("node vouch 1") || advice.contains("node lost"), advice);
             cluster.refused("node vouch 1 2", "cannot be vouched for");
+            cluster.ok("node vouch --accept-loss 1 2 --gone 3");
+            cluster.ok("tenant create acme");
         }
     }
 

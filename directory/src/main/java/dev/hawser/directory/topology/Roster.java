@@ -1,40 +1,28 @@
 package dev.hawser.directory.topology;
 
-import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * What the authority has signed that adds a node or may shrink a replica set. It is stored before the order is sent, and apart from the
+ * What the authority has signed that adds, drains or removes a node. It is stored before the order is sent, and apart from the
  * nodes, so it still bounds where a shard can be once the directory has lost that order. See {@code journal/authority-roster.md}.
- *
- * @param fewestMembers the size of the smallest set that was ordered in place of a larger one
  */
-public record Roster(Set<Integer> nodes, NodeOrders orders, int fewestMembers) {
+public record Roster(Set<Integer> nodes, NodeOrders orders) {
     public static final Roster EMPTY = ofNodes(Set.of());
 
     public static Roster ofNodes(Set<Integer> nodes) {
-        return new Roster(nodes, NodeOrders.NONE, Shards.MAX_MEMBERS);
+        return new Roster(nodes, NodeOrders.NONE);
     }
 
     /** Covers every order that a copy of the directory has applied. */
     public static Roster of(Topology topology, NodeOrders applied) {
         return new Roster(topology.nodes().stream().map(NodeEntry::id).collect(Collectors.toSet()),
-                applied,
-                topology.placements().stream().map(Placement::generations).flatMapToInt(Roster::shrunkenSizes).min()
-                        .orElse(Shards.MAX_MEMBERS));
-    }
-
-    private static IntStream shrunkenSizes(List<Placement.Generation> generations) {
-        int[] sizes = generations.stream().mapToInt(each -> each.voters().size()).toArray();
-        return IntStream.range(1, sizes.length).filter(at -> sizes[at] < sizes[at - 1]).map(at -> sizes[at]);
+                applied);
     }
 
     public Roster plus(Roster other) {
-        return new Roster(NodeOrders.union(nodes, other.nodes), orders.plus(other.orders),
-                Math.min(fewestMembers, other.fewestMembers));
+        return new Roster(NodeOrders.union(nodes, other.nodes), orders.plus(other.orders));
     }
 
     /** The members that were admitted without this roster. If there are any, it may have missed other orders too. */
@@ -44,15 +32,11 @@ public record Roster(Set<Integer> nodes, NodeOrders orders, int fewestMembers) {
 
     /** The roster to store before the directory is recovered from a copy that has applied these orders. */
     public Roster recoveringFrom(NodeOrders applied) {
-        return new Roster(nodes, orders.givingUpAllBut(applied), fewestMembers);
+        return new Roster(nodes, orders.givingUpAllBut(applied));
     }
 
     /** If so, nodes that those orders removed may have served since, and other machines may have the numbers that they gave out. */
     public boolean hasGivenUp(NodeOrders applied) {
         return orders.gaveUpAnyOf(applied);
-    }
-
-    boolean hasDepartureBeyond(NodeOrders applied) {
-        return !applied.departures().containsAll(orders.departures());
     }
 }

@@ -75,7 +75,7 @@ public final class Operator {
         world.trace(() -> "operator: " + changes.stream().map(Change::summary).toList());
         waiting++;
         SignedCommand command = new SignedCommand(Id128.random(dice), "operator", 0, List.copyOf(changes));
-        roster = roster.plus(RosterEntries.of(command, topology()));
+        roster = roster.plus(RosterEntries.of(command));
         submit(command, then);
     }
 

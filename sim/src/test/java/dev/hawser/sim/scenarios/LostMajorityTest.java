@@ -14,6 +14,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,6 +227,23 @@ class LostMajorityTest {
             rebuilt.forEach(machine -> s.operator.vouch(machine.boot()));
             s.never(10 * SECOND, "a leader after a vouch", () -> s.anyLeads(s.a, s.b));
             s.endsDown();
+        });
+    }
+
+    /** See {@code journal/bugs/d3-vouch-for-empty-disks.md}. */
+    @Test
+    void withNoArchiveAShardWhoseMembersAreAllRebuiltBeginsAgain() {
+        Stage.play(1, Shape.plain(6, 3, 1), s -> {
+            List<Machine> rebuilt = List.of(s.a, s.b, s.c);
+            s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.getLast()));
+            s.recover();
+            s.endChecks();
+            s.endsDown();
+            s.world.history.acceptLoss(0, 0);
+            rebuilt.forEach(Machine::restoreFirstBoot);
+            rebuilt.forEach(Machine::start);
+            String symptom = "it begins from nothing, with no recovery";
+            KnownBug.shows(symptom, () -> s.never(10 * SECOND, symptom, () -> s.anyLeads(s.a, s.b, s.c)));
         });
     }
 
