@@ -24,10 +24,12 @@ public abstract class AdminCommand extends HawserCommand {
     protected final void run() throws Exception {
         checkUsage();
         for (PendingMove move : PendingMove.load(adminProfile())) {
-terminal().note("hawser: looking for node " + move.node() + " at " + move.detour().to() + " in place of " + move.from()
- + ", by a waiting move. If it has not moved, delete its line in " + PendingMove.file(adminProfile()) + ".");
-}
-try (Admin admin = Admin.connect(adminProfile(), takesOldKeys())) {
+            terminal().note("hawser: looking for node " + move.node() + " at " + move.detour().to() + " in place of "
+                    + move.from()
+                    + ", by a waiting move. If it has not moved, delete its line in " + PendingMove.file(adminProfile())
+                    + ".");
+        }
+        try (Admin admin = Admin.connect(adminProfile(), takesOldKeys())) {
             try {
                 run(admin);
             } finally {

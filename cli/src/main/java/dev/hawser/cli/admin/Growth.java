@@ -3,11 +3,13 @@ package dev.hawser.cli.admin;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
+import dev.hawser.api.KeyRank;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.time.Duration;
@@ -65,7 +67,7 @@ record Growth(Admin admin) {
         return keys.stream().map(Change.IssueKey::new).toList();
     }
 
-    /** For a command that stops waiting. Run again, it would find nothing to do, and say nothing of the keys. */
+    /** For a command that stops waiting. Run again after the moves, it would find nothing to do, and say nothing of the keys. */
     static void remind(List<Change> ordered, Terminal terminal) {
         if (ordered.stream().anyMatch(Change.IssueKey.class::isInstance)) {
             terminal.note("hawser: " + GROWN + "being retired. Wait until `hawser status` shows no key that is not yet"
@@ -73,12 +75,19 @@ record Growth(Admin admin) {
         }
     }
 
-    /** Waits until the keys that the order replaced are retired, and updates the operator's trust files. */
-    void finish(List<Change> ordered, Waiting waiting, Terminal terminal) throws InterruptedException {
-        if (ordered.stream().noneMatch(Change.IssueKey.class::isInstance)) {
+    /** Waits until the keys that the order or the {@code earlier} moves replaced are retired, and updates the operator's trust files. */
+    void finish(List<Change> ordered, List<Placement> earlier, Waiting waiting, Terminal terminal)
+            throws InterruptedException {
+        boolean resumes = earlier.stream()
+                .anyMatch(each -> Shards.majority(each.target().size()) > Shards.majority(each.current().size()));
+        if (!resumes && ordered.stream().noneMatch(Change.IssueKey.class::isInstance)) {
             return;
         }
         Rotation rotation = new Rotation(admin, admin.authority());
+        if (resumes) {
+            admin.evidence().lastSeen().members().stream().filter(node -> KeyRank.epoch(node.newestRank()) > 1)
+                    .forEach(rotation::include);
+        }
         rotation.follow(ordered);
         rotation.noteNames(terminal);
         if (waiting.noWait) {

@@ -2,16 +2,19 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.ShardStatus;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Plans new placements from the latest directory, orders them and waits for them. */
@@ -22,6 +25,12 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
 
     /** Returns the shards that were given new members or a new leader. */
     List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner) throws InterruptedException {
+        return run(planner, _ -> false);
+    }
+
+    /** Also waits for the moves under way that are {@code adopted}, such as an earlier run's, which no plan repeats. */
+    List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner, Predicate<Placement> adopted)
+            throws InterruptedException {
         List<Change.Place> plan = new ArrayList<>();
         List<Change> changes = new ArrayList<>();
         Growth growth = new Growth(admin);
@@ -38,20 +47,25 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
         if (!passedOver.isEmpty()) {
             terminal.note("hawser: no shard is moved to " + Names.nodes(passedOver) + "; `hawser status` says why");
         }
-        long index = first.index();
+        List<ShardStatus> earlier = first.status().allShards().stream()
+                .filter(shard -> shard.placement().moving() && adopted.test(shard.placement())).toList();
+        long index = earlier.stream().mapToLong(shard -> shard.placement().generations().getLast().orderedAt())
+                .reduce(first.index(), Math::max);
         for (int from = first.changes().size(); from < changes.size();) {
             List<Change> more = batch(changes, from);
             index = Judgement.order(admin, _ -> more).index();
             from += more.size();
         }
-        List<Integer> shards = plan.stream().map(Change.Place::shard).toList();
+        List<Integer> shards = Stream
+                .concat(plan.stream().map(Change.Place::shard), earlier.stream().map(ShardStatus::id)).distinct()
+                .toList();
         try {
             waiting.forMoves(admin, index, shards, terminal);
         } catch (CliException unfinished) {
             Growth.remind(changes, terminal);
             throw unfinished;
         }
-        growth.finish(changes, waiting, terminal);
+        growth.finish(changes, earlier.stream().map(ShardStatus::placement).toList(), waiting, terminal);
         return shards;
     }
 

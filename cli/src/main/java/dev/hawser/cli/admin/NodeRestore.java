@@ -30,7 +30,8 @@ public final class NodeRestore extends AdminCommand {
         }
         // Even for a node that looks active, since a drain may be under way.
         admin.awaitSpread(admin.order(List.of(new Change.RestoreNode(node))));
-        int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
+        int moved = new Mover(admin, waiting, terminal())
+                .run((now, down) -> Planner.rebalance(now, down, _ -> 1), move -> move.target().contains(node))
                 .size();
         if (member(admin.directory().topology(), node).state() != NodeState.ACTIVE) {
             throw CliException.failed("node " + node + " was taken out of service again meanwhile");

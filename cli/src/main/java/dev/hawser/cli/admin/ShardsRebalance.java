@@ -52,7 +52,7 @@ public final class ShardsRebalance extends AdminCommand {
             say(Names.count(plan.size(), "shard") + " would move.");
             return;
         }
-        List<Integer> shards = new Mover(admin, waiting, terminal()).run(planner);
+        List<Integer> shards = new Mover(admin, waiting, terminal()).run(planner, _ -> true);
         print(new ShardsMove.Moved(shards.size(), shards, !waiting.noWait), Mover.summary(shards.size(), waiting));
     }
 

@@ -3,12 +3,15 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Change;
 import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.protocol.Shards;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
@@ -116,6 +119,23 @@ class GrowthTest {
             LostMajorityTest.restartWhenStopped(cluster, 2, 3);
             recovery.get();
             assertEquals("1", cluster.ok("read acme s --raw").out());
+        }
+    }
+
+    @Test
+    void aRebalanceThatPlansNothingStillWaitsForTheMovesUnderWay() throws Exception {
+        try (var cluster = found(1)) {
+            add(cluster, 2, 3);
+            cluster.stop(3);
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                admin.order(List.of(new Change.Place(Shards.DIRECTORY, 0, List.of(1, 2, 3)),
+                        new Change.Place(0, 0, List.of(2, 1, 3))));
+            }
+            assertTrue(cluster.ok("shards rebalance --measure 0 --dry-run").toString().contains("0 shards would move"));
+            cluster.refused("shards rebalance --measure 0 --timeout 1", "still moving");
+            cluster.start(3);
+            cluster.ok("shards rebalance --measure 0");
+            assertEquals(3, cluster.status().at("/shards/0/members").size());
         }
     }
 

@@ -96,7 +96,8 @@ class NodeAddressTest {
             cluster.refused("node address 1 --host 127.0.0.31", "not recorded yet");
             cluster.refused("node address 2 --host 127.0.0.32", "waits for node 3");
             cluster.ok("node vouch 1");
-            cluster.ok("node vouch 2");
+            assertTrue(cluster.ok("node vouch 2").err()
+                    .contains("delete its line in " + PendingMove.file(cluster.profile)));
             assertCertified(cluster.ok("node address 2 --host 127.0.0.32 --json").json());
             cluster.start(3);
             assertCertified(cluster.ok("node address 3 --host 127.0.0.33 --json").json());
