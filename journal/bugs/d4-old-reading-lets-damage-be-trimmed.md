@@ -9,5 +9,4 @@
 - **Tests.** `FreshEvidenceTest.aTrimReadsAgainWhatWasSoundMinutesAgo` and `andTheRestOfAVolumeThatItHasTrimmedInPart`; `LastKeeperTest`, without its restarts. Planted as `trim-on-an-old-reading`.
 - **Cost.** Each member fetches each volume, where one did, and again for each trim that takes a part of it. To limit that, a trim goes on to its volume's end, by up to a quarter of the retention.
   With five replicas that is at least 9 bytes fetched for each archived, where it was 5. That is calculated, and was not timed. A running node that has trimmed less than its peers must be drained before its removal.
-- **What else it showed.** `FullDisksTest.aMajorityThatCanWriteNothingBeforeItIsArchivedEmptiesByItself` began to fail on its third seed. Over 150 seeds it failed twice before this change, and three times after it.
-  A node spends its last reserve on bases that free no segment, and compaction then has no room. A rest of 5 s after each such base made it six. It now rests 10 s from the third: RESULT
+- **What else it showed.** [A full disk can spend its last reserve](full-disk-spends-its-last-reserve.md).
