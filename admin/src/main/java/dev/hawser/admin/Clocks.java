@@ -77,11 +77,20 @@ public record Clocks(Map<Integer, Long> aheadMillis) {
     }
 
     /** Of two in the middle it takes the nearer, so only a majority of the answers can call this machine's clock wrong. */
-    long median() {
+    private long median() {
+        return sharedBy(aheadMillis.size() / 2 + 1);
+    }
+
+    /** The difference that so many of the clocks, and most of them, show at the least. */
+    long sharedBy(int clocks) {
         List<Long> sorted = aheadMillis.values().stream().sorted().toList();
-        return sorted.isEmpty()
-                ? 0
-                : Math.clamp(0L, sorted.get((sorted.size() - 1) / 2), sorted.get(sorted.size() / 2));
+        int most = Math.max(clocks, sorted.size() / 2 + 1);
+        return sorted.size() < most ? 0 : Math.clamp(0L, sorted.get(sorted.size() - most), sorted.get(most - 1));
+    }
+
+    /** Whether so many of the clocks agree on a difference. */
+    boolean agreeOn(long ahead, int clocks) {
+        return aheadMillis.values().stream().filter(each -> Math.abs(each - ahead) <= NOTABLE_MILLIS).count() >= clocks;
     }
 
     private static String inWords(long aheadMillis) {

@@ -2,6 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -36,13 +37,19 @@ public record Present(@Nullable LogPosition newest, long aheadMillis) {
         Function<Map<Integer, Present>, Optional<Boolean>> namesEntries = given -> quorum
                 .agreed(given.entrySet().stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().newest != null)));
+        int majority = quorum.generations().stream().mapToInt(voters -> Shards.majority(voters.size())).min().orElse(1);
         Map<Integer, Present> given = Calls.await(Answers.until(quorum.members(), node -> of(calls, node),
-                some -> namesEntries.apply(some).isPresent(), Duration.ZERO)).given();
-        Clocks clocks = new Clocks(given.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().aheadMillis)));
+                some -> namesEntries.apply(some).isPresent()
+                        && clocks(some).agreeOn(clocks(some).sharedBy(majority), majority),
+                Duration.ZERO)).given();
         return namesEntries.apply(given).map(named -> new Present(given.values().stream()
                 .flatMap(each -> Stream.ofNullable(each.newest)).max(Comparator.comparingLong(LogPosition::index))
-                .filter(_ -> named).orElse(null), clocks.median()));
+                .filter(_ -> named).orElse(null), clocks(given).sharedBy(majority)));
+    }
+
+    private static Clocks clocks(Map<Integer, Present> given) {
+        return new Clocks(given.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().aheadMillis)));
     }
 
     private static CompletableFuture<Present> of(AdminClient calls, int node) {

@@ -1,10 +1,12 @@
 package dev.hawser.directory;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.directory.accounts.Releases;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
@@ -115,6 +117,15 @@ class LateOrdersTest {
     void anOrderFromAFastClockDoesNotOutlastItsMinutes() {
         SignedCommand order = draft(new Change.DeleteTenant("b"));
         assertEquals(Outcome.EXPIRED, deliver(order.datedAt(cluster.nowMillis + Duration.ofDays(30).toMillis())));
+    }
+
+    @Test
+    void aNodeWithASlowClockCanDateAnErasureAfterARelease() {
+        assertNull(cluster.run(new Change.ReleaseHold("a", HOLD)));
+        Releases releases = cluster.directory.rules().releases;
+        long slow = cluster.nowMillis - 1000;
+        assertTrue(releases.wasHeldSince("a", "s", slow));
+        assertFalse(releases.wasHeldSince("a", "s", releases.notBeforeRelease("a", "s", slow)));
     }
 
     @Test

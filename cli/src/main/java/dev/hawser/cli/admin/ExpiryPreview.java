@@ -23,7 +23,7 @@ record ExpiryPreview(HawserClient client, RuleCalls.Ordered ordered, String pref
     @Nullable
     String loss(Instant now) {
         if (ordered.rules().maxAges().stream()
-                .anyMatch(old -> prefix.startsWith(old.prefix()) && old.seconds() <= seconds)) {
+                .anyMatch(old -> prefix.equals(old.prefix()) && old.seconds() <= seconds)) {
             return null;
         }
         Deadline deadline = new Deadline(PATIENCE);

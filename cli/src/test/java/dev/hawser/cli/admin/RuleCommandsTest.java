@@ -96,6 +96,16 @@ class RuleCommandsTest {
     }
 
     @Test
+    void soMustOneInsideARetentionThatAHoldPauses() throws Exception {
+        cluster.ok("tenant create paused");
+        cluster.ok("hold add paused --prefix invoice-");
+        cluster.ok("retention set paused --prefix= --max-age 1s");
+        append("paused", "log-1");
+        Thread.sleep(1100);
+        assertEquals(2, cluster.run("retention set paused --prefix log- --max-age 1s").exit());
+    }
+
+    @Test
     void clearingARetentionEndsOnlyOnceEarlierApprovalsAreVoid() throws Exception {
         cluster.ok("tenant create cleared");
         cluster.ok("retention set cleared --prefix= --max-age 1d");

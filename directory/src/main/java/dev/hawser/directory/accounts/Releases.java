@@ -30,8 +30,14 @@ public final class Releases {
 
     /** Whether a hold on the stream has ended since an order was signed. */
     public boolean wasHeldSince(String tenant, String stream, long signedMillis) {
-        return recent.stream().anyMatch(each -> each.tenant.equals(tenant) && stream.startsWith(each.prefix)
-                && signedMillis < each.timeMillis && each.isNear(signedMillis));
+        return notBeforeRelease(tenant, stream, signedMillis) > signedMillis;
+    }
+
+    /** That time, or if a hold on the stream ended a little later, then. So a slow clock can date an order that follows the release. */
+    public long notBeforeRelease(String tenant, String stream, long millis) {
+        return recent.stream()
+                .filter(each -> each.tenant.equals(tenant) && stream.startsWith(each.prefix) && each.isNear(millis))
+                .mapToLong(Release::timeMillis).reduce(millis, Math::max);
     }
 
     /** Returns a writer of these as they are now, for a base. */

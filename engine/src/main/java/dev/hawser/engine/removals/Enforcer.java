@@ -39,6 +39,8 @@ public final class Enforcer {
     private static final int ROUNDS_PER_SHARD = 16;
     /** After a pause, thousands of marks can be due at once. */
     private static final int ROUNDS_PER_SECOND = 64;
+    private static final String MARKED_AHEAD = "a shard that this node leads has noted a time that is still to come, so its new events"
+            + " do not expire until then. Either this node's clock is slow, or most of the shard's clocks were once fast";
 
     /** One shard's work. */
     private static final class Duties {
@@ -83,12 +85,20 @@ public final class Enforcer {
         listNewTenants();
         BitSet led = shards.led();
         begun = 0;
+        boolean markedAhead = false;
         for (int left = loop.directory.shardCount(); left > 0 && begun < ROUNDS_PER_SECOND; left--) {
             HostedShard shard = led.get(Shards.ordinal(nextShard)) ? shards.get(nextShard) : null;
             if (shard != null && shard.replica.takesProposals()) {
                 review(shard, duties(shard.id));
+                markedAhead |= !duties(shard.id).tenants.isEmpty()
+                        && MarkSchedule.isAhead(loop.store.rulings(shard.id).times(), loop.platform.wallMillis());
             }
             nextShard = (nextShard + 1) % loop.directory.shardCount();
+        }
+        if (markedAhead) {
+            loop.alarm(MARKED_AHEAD);
+        } else {
+            loop.mended(MARKED_AHEAD);
         }
     }
 

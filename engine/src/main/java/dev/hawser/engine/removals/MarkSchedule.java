@@ -8,7 +8,6 @@ import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.protocol.log.TimeMarks;
 import dev.hawser.storage.DamagedException;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,7 @@ final class MarkSchedule {
         // The search goes on between marks, so that it sees entries before they are trimmed.
         boolean isDue = hasEventsAfter(shard, times.newest().through())
                 && (sinceMillis >= intervalMillis || isFirstWanted);
-        if (!isDue && !wereClocksFast(times, nowMillis)) {
+        if (!isDue) {
             return null;
         }
         long offset = nowMillis - TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt);
@@ -78,20 +77,9 @@ final class MarkSchedule {
         return new TimeMark(shard.committed(), nowMillis + leadMillis);
     }
 
-    /**
-     * Whether the newest marks lie in the future because the clocks were fast for a while. A new mark then replaces them. If the clocks
-     * are slow now instead, that would age events too soon. So the directory's first and last orders must lie in the past, and the fast spell
-     * must fit in the time since the last true mark.
-     */
-    private boolean wereClocksFast(TimeMarks times, long nowMillis) {
-        long horizon = nowMillis + Objections.LATEST_MARK_MILLIS;
-        if (times.newest().timeMillis() <= horizon || loop.directory.audit().getFirst().timeMillis() > horizon
-                || loop.directory.audit().getLast().timeMillis() > horizon) {
-            return false;
-        }
-        long[] all = times.marks().stream().mapToLong(TimeMark::timeMillis).toArray();
-        int past = (int) Arrays.stream(all).filter(time -> time <= horizon).count();
-        return past == 0 || all[all.length - 1] - all[past] <= horizon - all[past - 1];
+    /** Whether the newest mark lies in the future. It is not replaced: if the clocks are slow now, that would age events too soon. */
+    static boolean isAhead(TimeMarks times, long nowMillis) {
+        return times.newest().timeMillis() > nowMillis + Objections.LATEST_MARK_MILLIS;
     }
 
     /** Otherwise marks, the expiries that they cause and the archiving of both would keep an idle shard busy for ever. */

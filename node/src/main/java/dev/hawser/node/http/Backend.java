@@ -29,6 +29,11 @@ interface Backend {
 
     Caller identify(String key);
 
+    /** The date for an erasure that this node signs now. */
+    default long dateOf(Request.Erase erase) {
+        return System.currentTimeMillis();
+    }
+
     /** Who pays for what this key asks of a tenant or, with null, of no one tenant. */
     Payer payer(String key, @Nullable String tenant);
 

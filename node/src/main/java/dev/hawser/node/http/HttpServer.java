@@ -188,6 +188,12 @@ public final class HttpServer implements AutoCloseable {
     private record NodeBackend(String cluster, Directory directory, Forwarder forwarder,
             NodeThreads threads) implements Backend {
         @Override
+        public long dateOf(Request.Erase erase) {
+            return directory.rules().releases.notBeforeRelease(erase.tenant(), erase.stream(),
+                    System.currentTimeMillis());
+        }
+
+        @Override
         public Caller identify(String key) {
             Credential credential = Pass.isOne(key) ? null : directory.authenticate(key, System.currentTimeMillis());
             if (credential == null) {

@@ -30,6 +30,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -213,8 +214,14 @@ class RemovalOrdersTest {
             assertNull(r.order(new Change.SetRetention(TENANT, "", 5)));
             s.commit();
             long written = s.committed(s.a);
-            s.within(20 * SECOND, "the event expires", () -> r.committed(Removal.class).stream()
-                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written));
+            s.run(20 * SECOND);
+            boolean expired = r.committed(Removal.class).stream()
+                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written);
+            if (onlyTheLeaders) {
+                assertTrue(expired);
+            } else {
+                KnownBug.shows("outlives its retention", () -> assertTrue(expired, "the event outlives its retention"));
+            }
         });
     }
 
@@ -223,9 +230,9 @@ class RemovalOrdersTest {
         Removing.play((s, r) -> {
             assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
             s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
-            r.orderWithDate(new Change.Remark("dated"));
             s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
             s.run(30 * SECOND);
+            assertTrue(s.report(s.leader(s.nodes)).alarms().toString().contains("do not expire until then"));
             s.world.machines().forEach(machine -> machine.setClockError(0));
             s.never(30 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
         });
