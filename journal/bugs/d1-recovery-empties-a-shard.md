@@ -6,6 +6,7 @@
 - **Fix.** `LossConsent` makes the decision for the command and the simulator, from `ClusterStatus.mayHaveMore`, which `status` uses too. Every silent node that may have more must be named:
   members, a move's newcomers, and former members if the move to the present ones is lost.
 - **What a second tester showed.** Naming is not enough. A member that ran at a new address was silent to the command, so `status` would have advised naming it. No word now passes over a node that its peers hear.
+  A third saw by reading that an emptied peer which had never heard of a dead node would then block the recovery for good. Such a peer no longer counts.
 - **The same mistake elsewhere.**
   - After it had made a newcomer a voter, the command looked at the cluster again, and chose among those who answered then. It now checks the consent for every plan, and halts every node that it first chose among.
   - Only the first plan was checked against purges and lost moves, and the second was signed. A model reviewer found that by reading. `Salvage.plan` now makes and checks both.

@@ -175,8 +175,15 @@ public final class ClusterStatus {
     /** Whether most of the node's shard peers that answered have a working link to it. */
     boolean isHeardByPeers(int node) {
         List<NodeStatus> peers = topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
-                .toList();
+                .filter(peer -> knowsAsPeer(peer, node)).toList();
         return 2 * peers.stream().filter(peer -> !peer.unreachable().contains(node)).count() > peers.size();
+    }
+
+    /** One with an old copy of the directory, as after the loss of its disk, does not miss a node that it has never heard of. */
+    private boolean knowsAsPeer(NodeStatus peer, int node) {
+        return peer.directoryVersion() >= directory.version() || topology().placements().stream()
+                .anyMatch(each -> each.hosts(node) && each.hosts(peer.node())
+                        && each.generations().getLast().orderedAt() <= peer.directoryVersion());
     }
 
     /** If a shard has lost a majority: the former or future member with the longest copy, if no voter's is as long. Or else 0. */

@@ -198,7 +198,16 @@ class ClusterDiagnosisTest {
     }
 
     @Test
-    void soIsOneThatCannotBeAsked() {
+    void aPeerThatDoesNotKnowOfANodeDoesNotHearIt() {
+        topology = topology(3, 1);
+        edit(edit -> topology.shards().forEach(
+                shard -> edit.place(new Change.Place(shard, 0, topology.placement(shard).current().reversed()))));
+        blocked.add(3);
+        assertTrue(status().at(new DirectoryView(1, 0, topology)).isGone(3));
+    }
+
+    @Test
+    void anUnfinishedCopyIsNeededIfItCannotBeAsked() {
         topology = topology(8, 1);
         List<Integer> voters = topology.placement(0).current();
         List<Integer> newcomers = IntStream.rangeClosed(1, 8).filter(node -> !voters.contains(node)).boxed().toList();

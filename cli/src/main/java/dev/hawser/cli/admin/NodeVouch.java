@@ -206,7 +206,7 @@ public final class NodeVouch extends AdminCommand {
             throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
         }
         if (!acceptLoss && report.replicas().stream().anyMatch(NodeVouch::isEmpty) && report.replicas().stream()
-                .noneMatch(replica -> replica.recoveryStatus() == RecoveryStatus.UNVERIFIED && !isEmpty(replica))) {
+                .allMatch(replica -> replica.recoveryStatus() == RecoveryStatus.RECOVERED || isEmpty(replica))) {
             throw CliException.failed("node " + node + " found its disk empty or damaged, so it cannot be vouched for;"
                     + " `hawser status` says what can be done");
         }

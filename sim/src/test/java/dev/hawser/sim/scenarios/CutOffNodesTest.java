@@ -123,7 +123,7 @@ class CutOffNodesTest {
     @Test
     void nodesThatOnlyAGivenUpHistoryRemovedServeNoRecoveredShard() {
         play(s -> {
-            Machine[] far = {s.d, s.e, s.nodes.getLast()};
+            Machine[] far = {s.d, s.e};
             Runnable findTheDisk = giveUp(s,
                     List.of(Change.RemoveNode.byForce(s.d.node), Change.RemoveNode.byForce(s.e.node)));
             loseAMoveTo(s, far);
