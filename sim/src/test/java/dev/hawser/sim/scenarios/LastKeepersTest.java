@@ -136,6 +136,9 @@ class LastKeepersTest {
     @Test
     void onlyTheLastMemberThatKeepsAVolumeIsHeldBack() {
         playReadAhead((s, _) -> {
+            // One that has trimmed less than the others would be the last to keep those entries.
+            long most = members(s).stream().mapToLong(Archiving::trimmed).max().orElseThrow();
+            WipesTest.wipe(s, most, members(s));
             s.world.archive.hide(name -> name.matches(VOLUME));
             s.moveAndWait(s.a, s.b, s.d);
             restart(s, List.of(s.a));
@@ -143,9 +146,7 @@ class LastKeepersTest {
             s.moveAndWait(s.d, s.a, s.b);
             s.until("D leads", () -> s.replica(s.d).takesProposals());
             s.moveAndWait(s.d, s.a, s.e);
-            assertEquals(Stream.of(s.a, s.b, s.c)
-                    .filter(node -> node.equals(s.a) || Archiving.trimmed(node) < Archiving.trimmed(s.a)).toList(),
-                    s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
+            assertEquals(List.of(s.a), s.nodes.stream().filter(node -> !mayGo(s, node)).toList());
         });
     }
 
