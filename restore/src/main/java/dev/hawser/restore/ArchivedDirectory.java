@@ -7,6 +7,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
@@ -58,6 +59,15 @@ public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta
     ArchivedDirectory orDamagedBy(@Nullable String problem) {
         return new ArchivedDirectory(catalog, directory, deltas, listed, damage == null ? problem : damage, fork,
                 others);
+    }
+
+    /** The place that an archive has left looks whole, and lacks all that came after. That counts as damage at its end. */
+    public ArchivedDirectory foundAt(ArchiveLocation place) {
+        return orDamagedBy(!place.isSamePlaceAs(directory.archive())
+                && Fetch.patiently(() -> catalog.hasFarewell(directory.version(), place))
+                        ? "the archive has moved to " + directory.archive() + ", and " + place
+                                + " lacks all that was archived or purged since"
+                        : null);
     }
 
     /** Those that only the other histories have. */

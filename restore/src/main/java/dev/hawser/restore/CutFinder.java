@@ -70,6 +70,27 @@ public final class CutFinder {
                 || (cut.certified() != null && certificates(cut.shard()).holds(cut.certified().base(), position));
     }
 
+    /** What is wrong with the volumes that have some of a cut's entries, or null. It reads those that {@link #find} left out. */
+    public @Nullable String damageOf(Cut cut, long first, long last) {
+        Cut.Certified certified = cut.certified();
+        if (certified == null || (readsVolumes && audited.isEmpty())) {
+            return null;
+        }
+        ShardObjects objects = certificates(cut.shard()).objects;
+        List<String> damage = new ArrayList<>();
+        var _ = Fetch.unlessDamaged(() -> Fetch.patiently(() -> {
+            for (Base base = certified.base(), before; base != null && base.end().index() >= first; base = before) {
+                before = ArchiveAudit.before(objects, base);
+                if (ArchiveAudit.firstAfter(before) <= last) {
+                    ArchiveAudit.verify(objects, certified.base(), base.digest(), Set.of(base.previous()),
+                            proofs::verifies, _ -> {});
+                }
+            }
+            return true;
+        }), damage::add);
+        return damage.isEmpty() ? null : damage.getFirst();
+    }
+
     private ShardCertificates certificates(int shard) {
         return new ShardCertificates(shard, archived, proofs, known);
     }

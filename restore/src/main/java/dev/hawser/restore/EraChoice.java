@@ -39,9 +39,20 @@ public final class EraChoice {
         return ((number(Math.max(newest, parent)) + 1L) << Era.TERM_BITS) + random.nextLong(1L << (Era.TERM_BITS - 2));
     }
 
+    /** One whose genesis is lost counts if its directory proves it, since every era's genesis is the same. */
+    private static List<Catalog> eras(ObjectStore store, Hash cluster) {
+        List<Catalog> named = Fetch.patiently(() -> Catalog.all(store));
+        return named.isEmpty()
+                ? named
+                : Fetch.patiently(() -> Catalog.begun(store)).stream().filter(era -> named.contains(era)
+                        || DirectoryBranches.read(era, cluster).stream()
+                                .anyMatch(each -> each.directory().eras().term() == era.era()))
+                        .toList();
+    }
+
     /** Throws {@link RestoreException} if the era is not there, or if the choice leaves two histories. */
     public static ArchivedDirectory read(ObjectStore store, Hash cluster, HistoryChoice choice) {
-        List<Catalog> all = Fetch.patiently(() -> Catalog.all(store));
+        List<Catalog> all = eras(store, cluster);
         if (all.isEmpty()) {
             throw new RestoreException("the archive holds nothing of cluster " + cluster);
         }
@@ -59,14 +70,19 @@ public final class EraChoice {
                     + (chosen.damage() == null ? "" : " (" + chosen.damage() + ")"));
         }
         if (choice.era() == null) {
-            all.stream().filter(each -> number(each.era()) != number).forEach(older -> requireEnded(older, chosen));
+            // The operator who restored the running cluster has already passed over those that did not lead to it.
+            boolean runs = choice.live() != null
+                    && chosen.directory().hasApplied(Shards.DIRECTORY, choice.live().directory())
+                    && choice.live().directory().term() >= chosen.catalog().era();
+            all.stream().filter(each -> number(each.era()) != number && (!runs || line(chosen).contains(each)))
+                    .forEach(older -> requireEnded(older, chosen));
         }
         return chosen;
     }
 
     /** The directories of the eras that were passed over for an earlier one. */
     public static Stream<Directory> later(ArchivedDirectory chosen) {
-        return Fetch.patiently(() -> Catalog.all(chosen.catalog().store())).stream()
+        return eras(chosen.catalog().store(), chosen.directory().cluster()).stream()
                 .filter(each -> number(each.era()) > number(chosen.catalog().era()))
                 .flatMap(each -> {
                     try {

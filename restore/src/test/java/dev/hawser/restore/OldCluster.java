@@ -194,6 +194,20 @@ final class OldCluster {
         return restored;
     }
 
+    /** A restored cluster's directory elects its first leader, who archives that. */
+    void elect(Restored restored) {
+        Directory next = restored.directory();
+        Entry entry = new Entry(cluster, Shards.DIRECTORY, next.position().term() + 1, next.version() + 1,
+                next.position().hash(), control(Shards.DIRECTORY));
+        CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, entry.position(),
+                next.settledGeneration(Shards.DIRECTORY));
+        SigningKey heir = EraFounder.newestAuthority(next, List.of(authority));
+        List<Seal> seals = next.topology().placement(Shards.DIRECTORY).current().stream()
+                .map(node -> enrolled(heir, node, next.keyFloor(node)).seal(body.digest(cluster))).toList();
+        new Catalog(memory, next.eras().term()).putDirectory(entry.index(), entry.index(),
+                List.of(Restored.encode(new Delta(List.of(entry), new Checkpoint(body, seals)))), random);
+    }
+
     String volumeOf(Base base) {
         return new ShardObjects(memory, cluster, base.shard()).name(new ObjectId(base.attempt(), 0));
     }

@@ -5,19 +5,24 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +40,7 @@ public record Catalog(ObjectStore store, long era) {
     }
 
     private static final String GENESIS = "genesis/";
+    private static final String ERAS = "eras/";
     private static final HexFormat HEX = HexFormat.of();
     private static final String NUMBER = "[0-3][0-9a-f]{15}";
     private static final int DIGITS = 16;
@@ -42,10 +48,29 @@ public record Catalog(ObjectStore store, long era) {
     private static final String OF_DIRECTORY = "directory";
     private static final Pattern RECOVERY = Pattern.compile("(" + OF_DIRECTORY + "|[0-9]{1,9})/([0-9a-f]{16})-[^/]*");
 
-    /** Each era that has written here, oldest first. */
+    /** Each era that has its genesis here, oldest first. That is stored after all else that begins an era. */
     public static List<Catalog> all(ObjectStore store) {
         return store.listAll(GENESIS, "").stream().filter(item -> item.name().matches(GENESIS + NUMBER + "-.*"))
                 .map(item -> new Catalog(store, number(item, GENESIS.length()))).distinct().toList();
+    }
+
+    /** Each era of which there is any object, oldest first. Without a genesis, it has lost that, or its restore was interrupted. */
+    public static List<Catalog> begun(ObjectStore store) {
+        SortedSet<Long> eras = all(store).stream().map(Catalog::era).collect(Collectors.toCollection(TreeSet::new));
+        String after = "";
+        for (List<ObjectStore.Item> page = store.list(ERAS, after); !page.isEmpty(); page = store.list(ERAS, after)) {
+            ObjectStore.Item first = page.getFirst();
+            if (first.name().compareTo(after) <= 0) {
+                throw StoreException.wrong("listing", "it is out of order");
+            }
+            after = first.name();
+            if (after.matches(ERAS + NUMBER + "/.*")) {
+                eras.add(number(first, ERAS.length()));
+                // This sorts just after all that the folder holds.
+                after = after.substring(0, ERAS.length() + DIGITS) + "0";
+            }
+        }
+        return eras.stream().map(era -> new Catalog(store, era)).toList();
     }
 
     private static long number(ObjectStore.Item item, int at) {
@@ -127,7 +152,26 @@ public record Catalog(ObjectStore store, long era) {
     }
 
     private String partingFolder() {
-        return "eras/" + name() + "/parting/";
+        return ERAS + name() + "/parting/";
+    }
+
+    /** Says that the archive has left this place, which has the directory only through that version. */
+    public void putFarewell(long version, ArchiveLocation place, RandomGenerator random) {
+        settle(farewellFolder() + HEX.toHexDigits(version), farewell(place), random);
+    }
+
+    /** Whether a name says that the archive left this place at that version or later. Only the archived directory can prove it. */
+    public boolean hasFarewell(long version, ArchiveLocation place) {
+        return store.stream(farewellFolder(), farewellFolder() + HEX.toHexDigits(version))
+                .anyMatch(item -> item.name().contains("-" + mark(farewell(place))));
+    }
+
+    private static byte[] farewell(ArchiveLocation place) {
+        return place.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private String farewellFolder() {
+        return ERAS + name() + "/left/";
     }
 
     /** By first index. They may overlap. */
@@ -149,7 +193,7 @@ public record Catalog(ObjectStore store, long era) {
     }
 
     private String directoryFolder() {
-        return "eras/" + name() + "/directory/";
+        return ERAS + name() + "/directory/";
     }
 
     public void put(ArchiveCertificate certificate, RandomGenerator random) {
@@ -177,7 +221,7 @@ public record Catalog(ObjectStore store, long era) {
     }
 
     private String certificateFolder(int shard) {
-        return "eras/" + name() + "/certificates/" + shard + "/";
+        return ERAS + name() + "/certificates/" + shard + "/";
     }
 
     public void put(RecoveryRecord recovery, RandomGenerator random) {
@@ -208,7 +252,7 @@ public record Catalog(ObjectStore store, long era) {
     }
 
     private String recoveryFolder() {
-        return "eras/" + name() + "/recoveries/";
+        return ERAS + name() + "/recoveries/";
     }
 
     private String recoveryFolder(int shard) {

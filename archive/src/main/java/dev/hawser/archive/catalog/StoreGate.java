@@ -1,5 +1,6 @@
 package dev.hawser.archive.catalog;
 
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
@@ -8,12 +9,19 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +42,8 @@ public final class StoreGate {
     private final Consumer<StoreException> refused;
     /** Of the other histories of the directory, and of later versions. They are read when first needed. */
     private @Nullable List<Proofs> others;
+    /** In words, or empty if there is none. */
+    private @Nullable String successor;
 
     /** {@code proofs} are those of the trusted directory. {@code refused} hears of each object that a listing passes over. */
     public StoreGate(Catalog catalog, Directory trusted, Proofs proofs, Consumer<StoreException> refused) {
@@ -105,9 +115,28 @@ public final class StoreGate {
         return record;
     }
 
-    /** Those that an authority signed which is not retired. */
+    /** Those that an authority signed which is not retired, or whose histories keys in force have gone on from. */
     public List<RecoveryRecord> recoveries(Stream<RecoveryItem> items) {
-        return passing(items, this::recovery).filter(this::isInForce).distinct().toList();
+        return passing(items, this::recovery).distinct().filter(record -> isInForce(record) || isBorneOut(record))
+                .toList();
+    }
+
+    /** A base holds its history's record, and a shard is certified again after each rotation. */
+    private boolean isBorneOut(RecoveryRecord record) {
+        ShardObjects objects = new ShardObjects(catalog.store(), trusted.cluster(), record.shard());
+        Set<Hash> covered = new HashSet<>();
+        return certificates(record.shard()).takeWhile(each -> each.through() > record.from().index())
+                .filter(this::isInForce)
+                .map(ArchiveCertificate::statement).anyMatch(statement -> {
+                    boolean isCovered = covered.remove(statement.base());
+                    Base base = isCovered
+                            ? null
+                            : Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(statement.base())), _ -> {});
+                    if (isCovered || base != null) {
+                        covered.add(statement.previous());
+                    }
+                    return base != null && base.history().equals(record);
+                });
     }
 
     /** Of a record that has passed. */
@@ -133,21 +162,63 @@ public final class StoreGate {
         });
     }
 
+    /**
+     * Throws if the cluster has gone on where this catalog does not show it: at another place, or in a later era that has run. All
+     * that the store then says of this one is no answer. It looks once.
+     */
+    public synchronized void requireCurrent() {
+        if (successor == null) {
+            successor = move().or(this::laterEra).orElse("");
+        }
+        if (!successor.isEmpty()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, successor);
+        }
+    }
+
+    private Optional<String> move() {
+        ArchiveLocation place = trusted.archive();
+        LogPosition known = trusted.position();
+        if (place == null || !catalog.hasFarewell(known.index() + 1, place)) {
+            return Optional.empty();
+        }
+        return beyond(catalog)
+                .filter(later -> later.hasApplied(Shards.DIRECTORY, known) && !place.isSamePlaceAs(later.archive())
+                        && catalog.hasFarewell(later.version(), place))
+                .findFirst()
+                .map(later -> "the archive has moved to " + later.archive() + " since this disk was written; make "
+                        + place + " a copy of that");
+    }
+
+    /** One that has never elected a leader may be of a restore that was given up. */
+    private Optional<String> laterEra() {
+        return Catalog.all(catalog.store()).stream().filter(era -> era.era() > catalog.era())
+                .filter(era -> beyond(era)
+                        .anyMatch(later -> later.eras().term() == era.era() && later.position().term() > era.era()
+                                && later.topology().drillAuthorities().isEmpty()))
+                .findFirst()
+                .map(era -> "a restore has replaced this cluster, so stop its nodes. If you have deleted the restored one for"
+                        + " good, move genesis/" + era.name() + "-* and eras/" + era.name() + " out of the archive");
+    }
+
     private boolean holds(Function<Proofs, @Nullable Rejection> check) {
         return check.apply(proofs) == null || others().stream().anyMatch(other -> check.apply(other) == null);
     }
 
     private synchronized List<Proofs> others() {
         if (others == null) {
-            try {
-                others = new DirectoryTree(catalog, trusted.genesis(), this::mayFollow).branches().stream()
-                        .map(DirectoryTree.Branch::directory).filter(this::isBeyond).map(Proofs::new).toList();
-            } catch (UnknownLevelException later) {
-                throw new StoreException(StoreException.Kind.UNAVAILABLE,
-                        "the archive is of a later release: " + later.getMessage(), later);
-            }
+            others = beyond(catalog).map(Proofs::new).toList();
         }
         return others;
+    }
+
+    private Stream<Directory> beyond(Catalog era) {
+        try {
+            return new DirectoryTree(era, trusted.genesis(), this::mayFollow).branches().stream()
+                    .map(DirectoryTree.Branch::directory).filter(this::isBeyond);
+        } catch (UnknownLevelException later) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "the archive is of a later release: " + later.getMessage(), later);
+        }
     }
 
     /** Retired keys can sign a history from before their retirement. So one may leave the trusted one only under keys in force. */

@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
 /** {@code archive verify}. */
 @Command(description = "Check every byte of the archive, and show where a restore would end. It needs no node, but compares the archive with a cluster that is using it. It changes nothing.")
 public final class ArchiveVerify extends HawserCommand {
-    record Result(boolean valid, @JsonUnwrapped CutReport archive) {}
+    record Result(boolean valid, String place, @JsonUnwrapped CutReport archive) {}
 
     /**
      * The archive to check.
@@ -81,12 +81,13 @@ public final class ArchiveVerify extends HawserCommand {
         try (ObjectStore store = stores.open(source.location, cluster)) {
             HistoryChoice choice = survey.choice(source.live);
             ClusterComparison comparison = source.live == null ? null : new ClusterComparison(source.live, store);
-            Survey.Found found = survey.cuts(survey.directory(store, cluster, choice, terminal()), root.retirements(),
+            Survey.Found found = survey.cuts(survey.directory(source.location, store, cluster, choice, terminal()),
+                    root.retirements(),
                     choice, shards, terminal());
             report = CutReport.of(found, comparison == null ? List.of() : comparison.lacking(found));
         }
         if (json()) {
-            print(new Result(report.problems().isEmpty(), report), "");
+            print(new Result(report.problems().isEmpty(), source.location.toString(), report), "");
         }
         report.lines().stream().skip(1).forEach(this::say);
         if (!report.problems().isEmpty()) {
@@ -97,7 +98,9 @@ public final class ArchiveVerify extends HawserCommand {
                 + (part == null ? "" : " of part " + part)
                 + (survey.isIncremental() ? ", relying on --since for the older volumes" : "")
                 + (source.live != null && source.gap == null
-                        ? ", and all that the cluster has archived" + (part == null ? "." : " of that part.")
+                        ? (survey.isQuick()
+                                ? ", as far as the cluster has archived"
+                                : ", and all that the cluster has archived") + (part == null ? "." : " of that part.")
                         : ". It was not compared with a running cluster, and an archive can hide its newest objects;"
                                 + " --expect compares it with a receipt or an export."));
     }

@@ -28,11 +28,13 @@ import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -86,15 +88,18 @@ public final class ClusterRestore extends HawserCommand {
         List<Authority> held = new AuthoritySecrets(profilePath()).read();
         Hash cluster = Hash.parse(admin.cluster());
         try (ObjectStore store = stores.open(location, cluster)) {
-            ArchivedDirectory archived = survey.directory(store, cluster, choice, terminal());
+            ArchivedDirectory archived = survey.directory(location, store, cluster, choice, terminal());
             ClusterRestorer restorer = new ClusterRestorer(archived, admin, held, drill);
-            requireRightKind(archived, location, Authority.asHolder(admin, held));
+            Profile holder = Authority.asHolder(admin, held);
+            requireRightKind(archived, location, holder);
             List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
             Survey.Found found = survey.cuts(archived, admin.retirements(), choice, terminal());
             CutReport report = CutReport.of(found, List.of());
             report.lines().stream().skip(1).forEach(this::say);
             requireRestorable(found);
 
+            // Reading the archive can take hours, in which the old machines may have come back.
+            requireRightKind(archived, location, holder);
             terminal().progress("signing the new era");
             Restored restored = target.write(() -> restorer.restore(target.folder(), machines,
                     machine -> target.settingsOf(machine, machines.size()), found.cuts(), location, Admin.actor()));
@@ -110,17 +115,29 @@ public final class ClusterRestore extends HawserCommand {
 
     /** Keeps a drill from harming the real cluster, and from being taken for it. */
     private void requireRightKind(ArchivedDirectory archived, ArchiveLocation location, Profile admin) {
-        if (drill && Stream.concat(Stream.of(archived.directory()), EraChoice.later(archived))
-                .anyMatch(era -> !isOfDrill(era) && location.isSamePlaceAs(era.archive()))) {
+        List<Directory> real = Stream.concat(Stream.of(archived.directory()), EraChoice.later(archived))
+                .filter(era -> !isOfDrill(era)).toList();
+        if (drill && real.stream().map(Directory::archive).anyMatch(place -> isSamePlace(location, place))) {
             throw CliException.failed("nothing was restored: " + location + " is where the real cluster keeps its"
                     + " archive, and a drill would write to it. Copy it to another folder or prefix, and pass that");
         } else if (!drill && isOfDrill(archived.directory())) {
             throw CliException.failed("nothing was restored: a drill has written to this archive. Pass the real"
                     + " archive, or --era N for an era from before the drill, or --drill for another drill");
-        } else if (!drill && !replaceRunning && ReplacedCluster.stillAnswers(admin, archived.directory().topology())) {
+        } else if (!drill && !replaceRunning
+                && real.stream().anyMatch(era -> ReplacedCluster.stillAnswers(admin, era.topology()))) {
             throw CliException.failed("nothing was restored: a majority of the old cluster's directory still answers."
                     + " To rehearse, pass --drill and a copy of the archive. To replace that cluster, stop its nodes"
                     + " first, or pass --replace-running");
+        }
+    }
+
+    /** A link or a second mount gives a folder another name. */
+    private static boolean isSamePlace(ArchiveLocation one, @Nullable ArchiveLocation other) {
+        try {
+            return one.isSamePlaceAs(other) || (other != null && !one.isS3() && !other.isS3()
+                    && Files.isSameFile(Path.of(one.url()), Path.of(other.url())));
+        } catch (IOException notOnThisMachine) {
+            return false;
         }
     }
 

@@ -10,13 +10,22 @@ import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Addresses;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.Trust;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 
 /** Looks for the cluster that a restore would replace. */
 final class ReplacedCluster {
@@ -30,9 +39,40 @@ final class ReplacedCluster {
         List<String> seeds = listening(
                 Stream.concat(admin.seeds().stream(), archived.placement(Shards.DIRECTORY).hosts()
                         .stream().map(node -> archived.node(node).spec().client())).distinct().toList());
-        if (seeds.isEmpty()) {
-            return false;
+        return !seeds.isEmpty()
+                && (mostMembersShowTheirKeys(admin.cluster(), archived, seeds) || confirms(admin, seeds));
+    }
+
+    /** A profile from before a restore or a rotation cannot call those nodes. But the archive has the roots of their certificates. */
+    private static boolean mostMembersShowTheirKeys(String cluster, Topology archived, List<String> listening) {
+        Trust trust = new Trust(cluster, Set.of(Identity.Role.NODE), () -> archived.authorities().stream()
+                .skip(archived.authorityFloor()).map(authority -> Der.certificate(authority.certificate())).toList());
+        List<Integer> members = archived.placement(Shards.DIRECTORY).current();
+        return listening.stream().map(address -> nodeAt(address, trust)).distinct().filter(members::contains)
+                .count() >= Shards.majority(members.size());
+    }
+
+    /** Or 0. A node shows its certificate before it asks for the caller's. */
+    private static int nodeAt(String address, Trust trust) {
+        try {
+            SSLContext tls = SSLContext.getInstance("TLSv1.3");
+            tls.init(null, new TrustManager[]{trust}, null);
+            try (SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket()) {
+                connect(socket, address);
+                return Identity.of((X509Certificate) socket.getSession().getPeerCertificates()[0]).node();
+            }
+        } catch (IOException | GeneralSecurityException noSuchNode) {
+            return 0;
         }
+    }
+
+    private static void connect(Socket socket, String address) throws IOException {
+        InetSocketAddress named = Addresses.parse(address);
+        socket.setSoTimeout((int) PATIENCE.toMillis());
+        socket.connect(new InetSocketAddress(named.getHostString(), named.getPort()), CONNECT_MILLIS);
+    }
+
+    private static boolean confirms(Profile admin, List<String> seeds) {
         try (HawserClient client = HawserClient.connect(admin.withSeeds(seeds))) {
             return Calls.await(new DirectoryPoll(new AdminClient(client.withTimeout(PATIENCE))).take(null)).confirmed();
         } catch (HawserException refusal) {
@@ -51,9 +91,8 @@ final class ReplacedCluster {
     }
 
     private static boolean accepts(String address) {
-        InetSocketAddress named = Addresses.parse(address);
         try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(named.getHostString(), named.getPort()), CONNECT_MILLIS);
+            connect(socket, address);
             return true;
         } catch (IOException unreachable) {
             return false;

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Json;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
@@ -19,8 +21,10 @@ import java.util.Set;
 final class EarlierChecks {
     private EarlierChecks() {}
 
-    /** The bases through which those runs read every volume. A digest covers all that came before it, so no other history has one. */
-    static Set<Hash> bases(List<Path> reports, Hash cluster) throws IOException {
+    /** The bases through which those runs read every volume. A digest covers all that came before it, so no other history has one.
+     * But a copy of the archive has the same, and may lack any volume, so a run speaks only for its own place. */
+    static Set<Hash> bases(List<Path> reports, Hash cluster, ArchiveLocation place, Terminal terminal)
+            throws IOException {
         Set<Hash> bases = new HashSet<>();
         for (Path file : reports) {
             JsonNode report = read(file);
@@ -28,6 +32,10 @@ final class EarlierChecks {
                 throw notAReport(file);
             } else if (!report.path("cluster").asText().equals(cluster.toString())) {
                 throw CliException.usage(file + " is about another cluster's archive");
+            } else if (!report.path("place").asText().equals(place.toString())) {
+                terminal.note("hawser: " + file + " is not of a run at " + place
+                        + ", or is of an earlier release, so it spares no volume");
+                continue;
             }
             for (JsonNode cut : report.path("cuts")) {
                 JsonNode base = cut.path("verified_base");

@@ -10,6 +10,7 @@ import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
@@ -65,6 +66,9 @@ public final class Survey {
     @Option(names = "--history", paramLabel = "NAME", order = 922, description = "Which branch to follow where a shard or the directory forks: a name from the refusal, or `newest` for the one written to last. May be repeated.")
     private List<String> histories = new ArrayList<>();
 
+    /** The bases that {@code --since} vouches for. */
+    private Set<Hash> audited = Set.of();
+
     public static Survey quick() {
         Survey survey = new Survey();
         survey.quick = true;
@@ -76,7 +80,7 @@ public final class Survey {
     }
 
     public boolean isIncremental() {
-        return !since.isEmpty();
+        return !audited.isEmpty();
     }
 
     /** Whether the operator may have asked for another history than that of a cluster in this era. */
@@ -91,6 +95,13 @@ public final class Survey {
                     .usage("--history takes " + HistoryChoice.NEWEST + ", or the 16 digits that name a branch");
         }
         return new HistoryChoice(era, histories, live);
+    }
+
+    /** For an archive whose place the operator may have named. */
+    public ArchivedDirectory directory(ArchiveLocation place, ObjectStore store, Hash cluster, HistoryChoice choice,
+            Terminal terminal) throws IOException {
+        audited = EarlierChecks.bases(since, cluster, place, terminal);
+        return directory(store, cluster, choice, terminal).foundAt(place);
     }
 
     public ArchivedDirectory directory(ObjectStore store, Hash cluster, HistoryChoice choice, Terminal terminal) {
@@ -108,7 +119,6 @@ public final class Survey {
     public Found cuts(ArchivedDirectory archived, Retirements known, HistoryChoice choice, IntPredicate wanted,
             Terminal terminal)
             throws IOException, InterruptedException {
-        Set<Hash> audited = EarlierChecks.bases(since, archived.directory().cluster());
         Map<Path, ProofFiles.Proved> proved = new LinkedHashMap<>();
         for (Path file : expected) {
             proved.put(file, ProofFiles.read(file, archived.directory().cluster()));
@@ -162,6 +172,10 @@ public final class Survey {
                 long end = cuts[shard].end().index();
                 lacking.add("entry " + last.index() + " of shard " + shard + ", and the archive "
                         + (end < last.index() ? "ends at entry " + end : "has another entry there"));
+            } else if (cuts[shard] != null) {
+                Stream.ofNullable(finder.damageOf(cuts[shard], proof.firstIndex(), last.index()))
+                        .forEach(damage -> lacking
+                                .add("entry " + last.index() + " of shard " + shard + ", and " + damage));
             }
         });
         // Events are reached by their tenant's id, which one that is made again does not have.

@@ -22,10 +22,18 @@ public final class ProofFiles {
      * What a file proves committed.
      *
      * @param lastAppends by shard. An export may go on with control entries, for which alone no shard is archived.
+     * @param firstIndex of the entries that it proves, in any shard
      */
-    public record Proved(Attestation tenant, Map<Integer, LogPosition> lastAppends) {}
+    public record Proved(Attestation tenant, Map<Integer, LogPosition> lastAppends, long firstIndex) {}
 
     private ProofFiles() {}
+
+    /** It must be all that the stream has, since other programs would show the rest as if that were proved too. */
+    static Receipt receipt(InputStream in) throws IOException {
+        byte[] bytes = in.readNBytes(VerifyCommand.MAX_RECEIPT_BYTES);
+        ProofException.require(in.read() < 0, "it is longer than any receipt");
+        return ReceiptJson.decode(bytes);
+    }
 
     /** Its keys may have been retired since. */
     public static Proved read(Path file, Hash cluster) throws IOException {
@@ -39,12 +47,12 @@ public final class ProofFiles {
                     // Only the ends are wanted.
                 }
                 export.checker().finish();
-                return new Proved(export.checker().head().tenant(), export.checker().lastAppends());
+                return new Proved(export.checker().head().tenant(), export.checker().lastAppends(), 1);
             }
-            Receipt receipt = ReceiptJson.decode(in.readNBytes(VerifyCommand.MAX_RECEIPT_BYTES));
+            Receipt receipt = receipt(in);
             receipt.verify(TrustRoot.of(cluster));
             return new Proved(receipt.proof().evidence().attestation(),
-                    Map.of(receipt.body().shard(), receipt.body().position()));
+                    Map.of(receipt.body().shard(), receipt.body().position()), receipt.body().position().index());
         } catch (ProofException e) {
             throw CliException.failed(file + " does not verify: " + e.getMessage());
         }

@@ -10,7 +10,6 @@ import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.FolderAudit;
 import dev.hawser.proof.Receipt;
-import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Entry;
@@ -88,7 +87,7 @@ public final class VerifyCommand extends HawserCommand {
                 verifyExport(path, new ExportFile(in, root), root);
             } else {
                 ProofException.require(challenge == null, "it is not an export, so it answers no challenge");
-                verifyReceipt(ReceiptJson.decode(in.readNBytes(MAX_RECEIPT_BYTES)), root);
+                verifyReceipt(ProofFiles.receipt(in), root);
             }
         }
     }

@@ -1,11 +1,14 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * lacks. For a flush it reads all of it back, since a restore needs every object. On the loop.
  */
 final class DirectoryArchiver {
+    /** The old store may be gone, which is a reason to move. */
+    private static final int FAREWELL_TRIES = 5;
+
     private final ShardSet shards;
     private final Loop loop;
     private final Publisher publisher;
@@ -27,6 +33,7 @@ final class DirectoryArchiver {
     private Publisher.@Nullable Rereading rereading;
     private boolean reading;
     private boolean publishing;
+    private @Nullable ArchiveLocation place;
 
     DirectoryArchiver(ShardSet shards, Publisher publisher, Lane lane) {
         this.shards = shards;
@@ -54,6 +61,12 @@ final class DirectoryArchiver {
         if (!Archiver.leads(directory)) {
             startOver();
         }
+        ArchiveLocation left = place;
+        place = loop.directory.archive();
+        ObjectStore former = loop.platform.archive() == null ? null : loop.platform.formerArchive();
+        if (left != null && !left.isSamePlaceAs(place) && former != null && directory != null && publisher.isReady()) {
+            sayFarewell(former, left, FAREWELL_TRIES);
+        }
         read.removeIf(flush -> publisher.version() >= flush.index() && flush.done().complete(null));
         if (directory == null || !directory.replica.leads() || !publisher.isReady()) {
             return;
@@ -70,6 +83,24 @@ final class DirectoryArchiver {
         if (rereading != null && !reading) {
             readBack(rereading);
         }
+    }
+
+    /** Every member of the directory does, since any may stop first. */
+    private void sayFarewell(ObjectStore former, ArchiveLocation left, int tries) {
+        loop.platform.offloadArchive(() -> {
+            try {
+                publisher.publishFarewell(former, left);
+            } catch (StoreException failure) {
+                loop.post(() -> {
+                    if (tries > 1) {
+                        sayFarewell(former, left, tries - 1);
+                    } else {
+                        loop.platform
+                                .log("the archive's old place has not been told of the move: " + failure.getMessage());
+                    }
+                });
+            }
+        });
     }
 
     private void readBack(Publisher.Rereading pass) {

@@ -95,13 +95,14 @@ final class OutdatedLogs {
         return () -> sequels.find(shared);
     }
 
-    /** An operator has spoken for this log, with a vouch or by recovering from it; or the shard is being founded. */
+    /** An operator has spoken for this log, with a vouch or by recovering from it; or the cluster is being founded, and has no events. */
     private boolean needsNoAnswer(Replica replica) {
         Incarnation own = replica.incarnation();
         return set.host.goesOnWithoutArchive()
                 || (own.recoveryStatus() == RecoveryStatus.VOUCHED
                         && own.incarnationId() == replica.history().incarnationId())
-                || (own.recoveryStatus() == RecoveryStatus.UNVERIFIED && replica.log().last().index() == 0);
+                || (own.recoveryStatus() == RecoveryStatus.UNVERIFIED && replica.log().last().index() == 0
+                        && loop.directory.tenantCount() == 0);
     }
 
     private boolean awaitsStore(Replica replica) {

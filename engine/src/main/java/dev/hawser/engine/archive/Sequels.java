@@ -65,6 +65,7 @@ final class Sequels {
         Catalog catalog = gate.catalog();
         ShardObjects objects = new ShardObjects(catalog.store(), directory.cluster(), shard);
         requireContents(catalog, objects);
+        gate.requireCurrent();
         List<Sequel> found = new ArrayList<>(shard == Shards.DIRECTORY ? deltas(gate) : certificates(gate, objects));
         gate.recoveries(catalog.recoveries(shard).stream().filter(item -> !item.isKnownTo(history)))
                 .forEach(record -> found.add(new Sequel(record.id(), null)));

@@ -5,6 +5,7 @@ import dev.hawser.archive.catalog.DirectoryPacks;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,19 @@ public final class Publisher {
         }
         progress = new Progress(catalog.store(), version);
         return catalog;
+    }
+
+    /**
+     * Gives the place that the archive has left the order that moved it, so that it cannot pass for the whole archive. It waits for
+     * that store, and throws {@link StoreException}.
+     */
+    public void publishFarewell(ObjectStore former, ArchiveLocation place) {
+        Catalog left = new Catalog(former, loop.directory.eras().term());
+        left.requireListed();
+        NavigableSet<Long> ends = sync.stored().ends().headSet(loop.directory.version(), true);
+        // First, so that no part of the later directory is ever there without it.
+        left.putFarewell(ends.last(), place, loop.platform.random());
+        var _ = new DirectoryPacks(left).publish(genesis, ends, this::delta, loop.platform.random());
     }
 
     /** Whether the store lists a certificate of a shard past an index. It waits for the store. */

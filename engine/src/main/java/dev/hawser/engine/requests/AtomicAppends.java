@@ -138,8 +138,8 @@ final class AtomicAppends {
             return overlap(repeating, repeating, 0);
         }
         Entry entry = Pages.entry(history, shard.id, index);
-        Map<Id128, Stored> stored = appendHolding(entry, repeating.eventKeys().getFirst());
-        if (!stored.containsKey(repeating.eventKeys().getFirst())) {
+        Map<Key, Stored> stored = appendHolding(entry, Key.of(repeating, 0));
+        if (!stored.containsKey(Key.of(repeating, 0))) {
             throw new DamagedException(shard.id, 0);
         }
 
@@ -147,7 +147,7 @@ final class AtomicAppends {
         for (PendingAtomic.Part part : atomic.parts) {
             long version = part.isWritten() ? 0 : part.expectedVersion;
             for (int at = 0; at < part.events.eventKeys().size(); at++) {
-                Stored first = stored.get(part.events.eventKeys().get(at));
+                Stored first = stored.get(Key.of(part.events, at));
                 if (first == null) {
                     return overlap(repeating, part.events, at);
                 } else if (!Overlap.repeats(part.events.events().get(at), first.section, first.place)) {
@@ -163,15 +163,22 @@ final class AtomicAppends {
         return new Reply.Atomic(versions, proposer.token(entry.position(), repeating.tenantId()), true);
     }
 
-    /** The events, by key, of the append that stored {@code eventKey}. The other sections of a packed entry are other appends. */
-    private static Map<Id128, Stored> appendHolding(Entry entry, Id128 eventKey) {
+    /** With the stream's, since a stub of another stream may claim any event's. */
+    private record Key(Id128 stream, Id128 event) {
+        static Key of(UnsequencedAppend events, int place) {
+            return new Key(events.streamKey(), events.eventKeys().get(place));
+        }
+    }
+
+    /** The events, by key, of the append that stored one. The other sections of a packed entry are other appends. */
+    private static Map<Key, Stored> appendHolding(Entry entry, Key key) {
         boolean isOneAppend = entry.body() instanceof EventsBody body && body.atomic();
-        Map<Id128, Stored> stored = new HashMap<>();
+        Map<Key, Stored> stored = new HashMap<>();
         for (EventBatch section : entry.body().sections()) {
             List<Id128> keys = section.unsequenced().eventKeys();
-            if (isOneAppend || keys.contains(eventKey)) {
+            if (isOneAppend || section.placeOf(key.stream, key.event) >= 0) {
                 for (int place = 0; place < keys.size(); place++) {
-                    stored.put(keys.get(place), new Stored(section, place));
+                    stored.put(Key.of(section.unsequenced(), place), new Stored(section, place));
                 }
             }
         }

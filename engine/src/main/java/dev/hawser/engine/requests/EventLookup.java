@@ -33,7 +33,7 @@ final class EventLookup {
             return Request.Read.PAST_THE_END;
         }
         for (EventBatch section : Pages.entry(history, shard, index).body().sections()) {
-            int place = section.unsequenced().eventKeys().indexOf(eventKey);
+            int place = section.placeOf(streamKey, eventKey);
             if (place >= 0) {
                 return section.firstVersion() + place;
             }

@@ -94,7 +94,7 @@ final class Overlap {
     private void compareWith(Entry entry) {
         Id128 key = unsequenced.eventKeys().get(compared);
         EventBatch eventBatch = entry.body().sections().stream()
-                .filter(section -> section.unsequenced().eventKeys().contains(key))
+                .filter(section -> section.placeOf(unsequenced.streamKey(), key) >= 0)
                 .findFirst().orElseThrow(() -> new DamagedException(shard, 0));
         int place = eventBatch.unsequenced().eventKeys().indexOf(key);
         Event event = unsequenced.events().get(compared);

@@ -117,6 +117,7 @@ public final class RecoveryArchiveOperations {
             Catalog catalog = new Catalog(engine.histories().objects(Shards.DIRECTORY).store(),
                     engine.directory().eras().term());
             catalog.requireListed();
+            gate(catalog).requireCurrent();
             return new Reply.Result(work.apply(catalog));
         } catch (StoreException failure) {
             return Reply.Failure.ofTheArchive(String.valueOf(failure.getMessage()));

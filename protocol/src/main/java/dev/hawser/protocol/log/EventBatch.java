@@ -43,6 +43,11 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
         return true;
     }
 
+    /** Where it has this stream's event, or -1. No hash covers the keys of a stub, so another stream's may claim any. */
+    public int placeOf(Id128 streamKey, Id128 eventKey) {
+        return unsequenced.streamKey().equals(streamKey) ? unsequenced.eventKeys().indexOf(eventKey) : -1;
+    }
+
     @Override
     public List<EventBatch> sections() {
         return List.of(this);

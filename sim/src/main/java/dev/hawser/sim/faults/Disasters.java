@@ -253,12 +253,12 @@ public final class Disasters {
                 ? members
                 : dice.shuffled(exposed).subList(0, dice.nextInt(majority, exposed.size() + 1));
         lost.forEach(machine -> lostDisks.add(new LostDisk(machine, machine.disk.copy())));
+        boolean storeIsDown = false;
         if (putsBack) {
             dice.pick(backups).forEach(Runnable::run);
             if (dice.oneIn(2)) {
-                // Nothing then shows the put-back, so the shards serve before the command.
                 world.archive.set(FaultyStore.Fault.DOWN, 1);
-                flushed.clear();
+                storeIsDown = true;
             }
         } else {
             lost.forEach(Machine::wipe);
@@ -267,6 +267,11 @@ public final class Disasters {
         List<Machine> away = dice.shuffled(exposed).subList(0,
                 dice.nextInt(members.size() - majority + 1));
         members.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
+        if (storeIsDown) {
+            // The operator's word is false, so the shards serve before the command.
+            world.network.running().forEach(operator::goOnWithoutArchive);
+            flushed.clear();
+        }
         ledgers.run(dice.nextLong(3 * SECOND, 14 * SECOND));
         world.archive.heal();
         for (int shard : shards) {

@@ -10,7 +10,9 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.ForkException;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.List;
@@ -93,6 +95,35 @@ class PutBackTest {
             s.world.archive.heal();
             Archiving.archive(s, archivist, 20);
             putBack.run();
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void soDoesOneThatWasRecoveredUnderAnAuthorityWhichHasRetired() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            List<Machine> members = Archiving.members(s);
+            s.c.kill();
+            Archiving.archive(s, archivist, 5);
+            s.run(3 * SECOND);
+            List<Runnable> givenUp = members.stream().map(Machine::copyWithBundle).toList();
+            s.endChecks();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            members.forEach(Machine::start);
+            s.run(5 * SECOND);
+            RecoveryRecord record = s.acceptLoss(0);
+            Archiving.archive(s, archivist, 1);
+            s.operator.rotateAuthority();
+            s.run(10 * SECOND);
+            Archiving.archive(s, archivist, 1);
+            assertEquals(1, s.d.boot().engine().directory().authorityFloor());
+            assertEquals(List.of(record),
+                    new Salvager(s.world, s.operator).archived(new Catalog(s.world.archive, 0), 0));
+            givenUp.forEach(Runnable::run);
+            members.forEach(Machine::start);
             assertWaits(s, 0);
             s.endsDown();
         });
