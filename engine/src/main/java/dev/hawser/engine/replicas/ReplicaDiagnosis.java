@@ -18,7 +18,7 @@ public final class ReplicaDiagnosis {
     }
 
     /** Empty if the replica is recovered and led. */
-    public static String of(Replica replica, boolean outdated, FailureDetector failureDetector) {
+    public static String of(Replica replica, boolean outdated, boolean awaitsArchive, FailureDetector failureDetector) {
         RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
         String name = name(replica.shard());
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
@@ -47,6 +47,10 @@ public final class ReplicaDiagnosis {
         }
         if (outdated) {
             return name + " has no leader, and cannot go on from this node's copy; `hawser status` says what it needs";
+        }
+        if (awaitsArchive) {
+            return name + " waits for the archive's store, which alone can show whether the disks of its restarted members are"
+                    + " current; see `hawser status`";
         }
         return name + " is electing a leader" + (missing.isEmpty() ? "" : " without " + missing);
     }
