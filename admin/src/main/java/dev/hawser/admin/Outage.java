@@ -196,7 +196,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unveri
                     + "Mend the archive's store, and writes resume by themselves: `hawser archive status` says what fails."
                     + " Failing that, and if no disk of " + Names.nodes(awaitingArchive)
                     + " was restored from a copy or given up in"
-                    + " a recovery or a restore, run `hawser node vouch --without-archive " + Names.arguments(awaitingArchive)
+                    + " a recovery or a restore, run `hawser node vouch --without-archive "
+                    + Names.arguments(awaitingArchive)
                     + "`.";
         }
         if (endsWithAnElection()) {

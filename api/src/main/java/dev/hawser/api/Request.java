@@ -350,7 +350,7 @@ public sealed interface Request {
                 "recovery-directory",
                 "recovery-directory-lacks", "recovery-node-orders", "recovery-accept-loss", "recovery-halt",
                 "recovery-archived-orders",
-                "recovery-archived-ends", "recovery-archived-purges", "recovery-found");
+                "recovery-archived-ends", "recovery-archived-purges", "recovery-found", "recovery-without-archive");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -56,6 +56,19 @@ class ArchivedLossTest {
         }
     }
 
+    @Test
+    void aPowerCutThatTakesTheStoreWaitsForItOrForAnOperator() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            archiveOne(cluster);
+            cluster.stop(1, 2, 3);
+            unmount();
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("`hawser node vouch --without-archive 1 2 3`");
+            cluster.ok("node vouch --without-archive 1 2 3");
+            cluster.await("it reads", () -> cluster.run("read acme s").exit() == 0);
+        }
+    }
+
     /** With the store away, only the bundles show that the data folders are copies. */
     @Test
     void aPutBackWaitsForTheCommandAndThatForTheArchive() throws Exception {

@@ -49,7 +49,8 @@ public final class ReplicaDiagnosis {
             return name + " has no leader, and cannot go on from this node's copy; `hawser status` says what it needs";
         }
         if (awaitsArchive) {
-            return name + " waits for the archive's store, which alone can show whether the disks of its restarted members are"
+            return name
+                    + " waits for the archive's store, which alone can show whether the disks of its restarted members are"
                     + " current; see `hawser status`";
         }
         return name + " is electing a leader" + (missing.isEmpty() ? "" : " without " + missing);
