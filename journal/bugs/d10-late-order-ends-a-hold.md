@@ -9,5 +9,5 @@
 - **Rejected.** Signing again in every case: a node signs for its HTTPS caller, who may have left. A new id for each `hold add`: it mends only holds.
 - **Tests.** `LateOrdersTest`, `LateCommandsTest`.
 - **Cost.** One more round trip for each order. Of two different orders about one thing at once, one is refused.
-- **Left.** Orders below level 5, and those of an earlier release's command, name no entry and are never voided. Judging those by their dates would work only while the
-  signers' clocks agree, and was not built.
+- **Left.** Orders below level 5 are never voided. An earlier release's command names no entry, and a second model tester ended a hold with it. So its orders about rules and freezes
+  are judged by their dates, which works only while its clock agrees with the cluster's.

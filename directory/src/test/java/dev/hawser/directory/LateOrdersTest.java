@@ -129,6 +129,15 @@ class LateOrdersTest {
     }
 
     @Test
+    void anOrderThatNamesNoEntryIsJudgedByItsDate() {
+        SignedCommand late = cluster.command(List.of(new Change.ReleaseHold("a", HOLD)));
+        cluster.nowMillis += 1000;
+        assertNull(deliver(draft(new Change.PlaceHold("a", HOLD, ""))));
+        assertEquals(Outcome.OVERTAKEN, deliver(late));
+        assertNull(cluster.run(new Change.ReleaseHold("a", HOLD)));
+    }
+
+    @Test
     void noKeyIsMadeForADeletedTenant() {
         assertNull(cluster.run(new Change.DeleteTenant("b")));
         assertEquals("tenant b has been deleted", cluster.run(new Change.IssueCredential(
