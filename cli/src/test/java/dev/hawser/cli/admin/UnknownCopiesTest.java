@@ -7,12 +7,14 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.Shards;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +25,7 @@ class UnknownCopiesTest {
 
     @Test
     void aShardIsNotEmptiedWhileItsLastKeeperIsSilent() throws Exception {
-        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+        try (var cluster = new OperatedCluster(dir, 6, 1, Map.of())) {
             moveTheShard(cluster, List.of(1, 2, 3));
             loseDisks(cluster, 1, 2);
             String command = "node vouch --accept-loss 1 2";
@@ -46,7 +48,7 @@ class UnknownCopiesTest {
     /** The move waits for node 5, so node 4 has the only copy. It falls silent once the command has given it a vote. */
     @Test
     void norIfThatFallsSilentOnceItHasBeenChosen() throws Exception {
-        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
+        try (var cluster = new OperatedCluster(dir, 6, 1, Map.of()); Admin admin = Admin.connect(cluster.profile)) {
             moveTheShard(cluster, List.of(1, 2, 3));
             cluster.stop(5);
             admin.order(List.of(new Change.Place(0, 1, List.of(1, 4, 5))));
@@ -77,7 +79,11 @@ class UnknownCopiesTest {
             cluster.stop(1, 2, 3);
             for (int node : List.of(1, 2)) {
                 cluster.emptyDisk(node);
-                Files.delete(cluster.bundle(node).resolve("started"));
+                Files.deleteIfExists(cluster.bundle(node).resolve("started"));
+                Path trust = cluster.bundle(node).resolve("keys/trust");
+                if (Files.exists(trust)) {
+                    Files.writeString(trust, Files.readString(trust).replaceAll("directory-.*\n", ""));
+                }
                 Files.writeString(cluster.bundle(node).resolve("first-boot"), "");
             }
             cluster.start(1, 2);
@@ -90,14 +96,17 @@ class UnknownCopiesTest {
         }
     }
 
+    /** The directory goes to node 6, where it serves throughout. */
     private static void moveTheShard(OperatedCluster cluster, List<Integer> to) throws Exception {
         cluster.ok("tenant create acme");
         assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme account").exit());
         try (Admin admin = Admin.connect(cluster.profile)) {
-            admin.order(List.of(new Change.Place(0, 0, to)));
+            admin.order(List.of(new Change.Place(0, 0, to), new Change.Place(Shards.DIRECTORY, 0, List.of(6))));
+            cluster.awaitAtRest();
             cluster.await("the others have deleted their copies", () -> admin.survey().reports().values().stream()
                     .allMatch(report -> to.contains(report.node())
-                            || report.replicas().size() + report.formerReplicas().size() == 1));
+                            || Stream.concat(report.replicas().stream(), report.formerReplicas().stream())
+                                    .noneMatch(replica -> replica.shard() == 0)));
         }
     }
 
