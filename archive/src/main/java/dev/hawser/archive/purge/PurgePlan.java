@@ -8,6 +8,7 @@ import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.archive.volume.StoredVolume;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.TenantLayout;
@@ -42,6 +43,8 @@ final class PurgePlan {
     final List<Target> targets = new ArrayList<>();
     /** The names of the objects with the heads from before the sweep. */
     final Set<String> oldHeads = new HashSet<>();
+    /** Whether the shard has been recovered or restored since its last finished purge, which left no lost history. */
+    final boolean followsALoss;
     private final Set<String> bases = new HashSet<>();
     /** Each attempt that was certified, and the number of its objects. */
     private final Map<Long, Integer> attempts = new HashMap<>();
@@ -58,7 +61,7 @@ final class PurgePlan {
         this.heads = heads;
         this.isUnsettled = isUnsettled;
         Predicate<Base> finished = PurgeMarks.finished(objects);
-        long done = 0;
+        Base done = null;
         for (Base base = newest; base != null;) {
             Base before = ArchiveAudit.before(objects, base);
             long first = ArchiveAudit.firstAfter(before);
@@ -69,15 +72,21 @@ final class PurgePlan {
                 base.kept().forEach(object -> oldHeads.add(objects.name(object.object())));
             }
             swept = swept == null && base.isSwept() ? base : swept;
-            done = done == 0 && finished.test(base) ? base.end().index() : done;
+            done = done == null && finished.test(base) ? base : done;
             if (swept != null) {
-                if (done == 0 && base.rulings().lastRemoval() >= first) {
+                if (done == null && base.rulings().lastRemoval() >= first) {
                     addRemovals(base, swept);
                 }
                 addTarget(base, first);
             }
             base = before;
         }
+        followsALoss = era(newest) != (done == null ? 0 : era(done))
+                || !newest.history().id().equals(done == null ? Id128.ZERO : done.history().id());
+    }
+
+    static long era(Base base) {
+        return base.end().term() >>> Era.TERM_BITS;
     }
 
     /** The newest base whose heads have no removed id. */

@@ -1,6 +1,5 @@
 package dev.hawser.archive.purge;
 
-import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.PurgeMarks;
@@ -13,9 +12,6 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.quorum.ArchiveCertificate;
-import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -40,10 +36,28 @@ public final class ShardPurge {
      *
      * @param rewritten the objects that were replaced by editions
      * @param deleted the other objects that were deleted
-     * @param hasOtherHistory whether volumes remain that were certified in a history which has been given up
+     * @param refusal why it changed nothing, in order to keep a lost history whole; or null
      * @param damage of the first volume that could not be purged, or null
      */
-    public record Outcome(int rewritten, int deleted, boolean hasOtherHistory, @Nullable String damage) {}
+    public record Outcome(int rewritten, int deleted, @Nullable String refusal, @Nullable String damage) {
+        public boolean hasOtherHistory() {
+            return refusal != null;
+        }
+
+        /** Null if all that was removed has left the store. */
+        public @Nullable String problem() {
+            return hasOtherHistory() ? refusal : damage;
+        }
+    }
+
+    /** Is asked before the first deletion, if the store has volumes that a recovery or a restore gave up. */
+    public interface Consent {
+        Consent WITHHELD = _ -> "--drop-lost-history deletes them";
+
+        /** Null lets them go. */
+        @Nullable
+        String objection(Strays lost);
+    }
 
     private final ShardObjects objects;
     private final Shredder shredder;
@@ -68,9 +82,8 @@ public final class ShardPurge {
      *
      * @param newest a certified base that has been swept or follows one, and that was cut after this purge was made. So whatever was
      *     listed then is either in its chain or can never be.
-     * @param dropsOtherHistories whether to delete volumes that were certified, and that a recovery or a restore has given up
      */
-    public Outcome run(Base newest, BiPredicate<Seal, Hash> verifies, boolean dropsOtherHistories) {
+    public Outcome run(Base newest, BiPredicate<Seal, Hash> verifies, Consent consent) {
         if (listed.containsKey(objects.baseName(newest.digest()))) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive shows no volume from after the purge began");
@@ -85,13 +98,19 @@ public final class ShardPurge {
         List<String> strays = listed.values().stream().map(List::getFirst)
                 .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy)).map(Shredder.Copy::name)
                 .sorted().toList();
-        boolean keepsStrays = !dropsOtherHistories && strays.stream().anyMatch(this::isCertified);
+        Strays others = new Strays(objects, heads, newest, strays, plan.followsALoss);
+        String objection = others.mayBeLostHistory() ? consent.objection(others) : null;
+        if (objection != null) {
+            // A lost history needs the heads and the bodies that it shares with this one.
+            return new Outcome(0, 0,
+                    "volumes that a recovery or a restore gave up may hold removed events; " + objection, null);
+        }
 
         Stream.concat(swept.kept().stream(), newest.kept().stream()).distinct().forEach(objects::page);
         PurgeMarks.begin(objects, swept);
         // The heads go first, since no restore can then start from a base that lacks the removals.
         List<String> deleted = delete(
-                Stream.concat(plan.oldHeads.stream(), keepsStrays ? Stream.empty() : strays.stream()).toList(), copies);
+                Stream.concat(plan.oldHeads.stream(), strays.stream()).toList(), copies);
         List<String> settled = new ArrayList<>();
         List<String> rewritten = new ArrayList<>();
         String damage = null;
@@ -117,10 +136,10 @@ public final class ShardPurge {
         Set<String> left = list().keySet();
         requireGone(Stream.concat(deleted.stream(), rewritten.stream()), left);
         requireNotOvertaken.run();
-        if (!keepsStrays && damage == null) {
+        if (damage == null) {
             PurgeMarks.finish(objects, swept, settled.stream().filter(name -> !left.contains(name)).toList());
         }
-        return new Outcome(rewritten.size(), deleted.size(), keepsStrays, damage);
+        return new Outcome(rewritten.size(), deleted.size(), null, damage);
     }
 
     /** Takes an object of which the store has several forms, or an original that was deleted before. */
@@ -148,33 +167,5 @@ public final class ShardPurge {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive still lists " + name + ", which was deleted");
         });
-    }
-
-    /** Whether it is a base for which any era has a certificate. */
-    private boolean isCertified(String name) {
-        Hash digest = objects.parseBase(name);
-        if (digest == null) {
-            return false;
-        }
-        long end;
-        try {
-            end = objects.base(digest).end().index();
-        } catch (StoreException failure) {
-            if (!failure.isDamage()) {
-                throw failure;
-            }
-            return false;
-        }
-        return Catalog.all(objects.store()).stream()
-                .anyMatch(era -> era.certificates(objects.shard(), end).takeWhile(item -> Catalog.through(item) == end)
-                        .anyMatch(item -> names(era.read(item), digest)));
-    }
-
-    private static boolean names(byte[] certificate, Hash base) {
-        try {
-            return ArchiveCertificate.read(new WireReader(certificate)).statement().base().equals(base);
-        } catch (MalformedException spoilt) {
-            return false;
-        }
     }
 }

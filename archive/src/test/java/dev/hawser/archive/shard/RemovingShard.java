@@ -79,7 +79,7 @@ final class RemovingShard {
                 shard.volume(true, 0, () -> null).upload(shard.objects, shard.random.nextLong()),
                 (_, _) -> true, new VolumeBuffer()).sweeping(true).build();
         shard.base = swept;
-        return drops -> purge.run(swept, (_, _) -> true, drops);
+        return drops -> purge.run(swept, (_, _) -> true, drops ? _ -> null : ShardPurge.Consent.WITHHELD);
     }
 
     /** One that runs a task before each of its writes and deletions. */

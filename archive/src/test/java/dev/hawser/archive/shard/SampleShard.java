@@ -51,6 +51,7 @@ final class SampleShard {
     final List<Entry> entries = new ArrayList<>();
     final Map<Id128, Long> versions = new HashMap<>();
     Base base;
+    long term = 1;
     /** How often readers have waited for the store, and for how much. */
     int waits;
     long fetchedBytes;
@@ -107,7 +108,7 @@ final class SampleShard {
 
     SealedBatch batch(List<Body> bodies) {
         for (Body body : bodies) {
-            entries.add(new Entry(CLUSTER, SHARD, 1, end.index() + 1, end.hash(), body));
+            entries.add(new Entry(CLUSTER, SHARD, term, end.index() + 1, end.hash(), body));
             end = entries.getLast().position();
         }
         return new SealedBatch(List.copyOf(entries.subList(entries.size() - bodies.size(), entries.size())), seal);

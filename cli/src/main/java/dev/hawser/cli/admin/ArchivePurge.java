@@ -4,10 +4,12 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.RuleCalls;
 import dev.hawser.admin.Wipes;
 import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.purge.Strays;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
@@ -17,12 +19,17 @@ import dev.hawser.cli.proofs.TrustRoots;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Parallel;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Hold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +44,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +66,7 @@ public final class ArchivePurge extends AdminCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
     private int seconds;
 
-    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up. They cannot be purged in part.")
+    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
     private boolean dropsLostHistory;
 
     @Mixin
@@ -172,7 +181,8 @@ public final class ArchivePurge extends AdminCommand {
                 try {
                     Base base = Objects.requireNonNull(newest.byShard().get(shard));
                     count(shard,
-                            Objects.requireNonNull(purges.remove(shard)).run(base, proofs::verifies, dropsLostHistory));
+                            Objects.requireNonNull(purges.remove(shard)).run(base, proofs::verifies,
+                                    lost -> objection(lost, newest.directory(), base)));
                     if (!problems.containsKey(shard)) {
                         PurgeMarks.markGone(new ShardObjects(store, cluster, shard), location, base);
                     }
@@ -181,16 +191,36 @@ public final class ArchivePurge extends AdminCommand {
                 }
             });
         }
+
+        /** After a recovery only the directory or only the shard may have a hold. The directory is asked now, since a purge can take hours. */
+        private @Nullable String objection(Strays lost, Directory directory, Base newest) {
+            Stream<String> ordered = list(admin, (_, node) -> new RuleCalls(admin.client()).all(node)).stream()
+                    .filter(rules -> !rules.holds().isEmpty()).map(TenantRules::tenant);
+            Stream<String> committed = newest.rulings().all().stream()
+                    .flatMap(each -> each.ruling() instanceof Hold hold && hold.held()
+                            ? Stream.of(hold.tenant())
+                            : Stream.empty());
+            Set<Id128> known = directory.tenants().stream().map(Tenant::id).collect(Collectors.toSet());
+            List<String> held = Stream.concat(ordered, committed).distinct().sorted().filter(name -> {
+                Tenant tenant = directory.tenant(name);
+                // A tenant that was lost and created again has its earlier events under an id that the directory lacks.
+                return (tenant == null || tenant.shards().shards().contains(newest.shard()))
+                        && lost.mayHaveEventsOf(
+                                id -> !known.contains(id) || (tenant != null && id.equals(tenant.id())));
+            }).toList();
+            if (!held.isEmpty()) {
+                return "they must stay while there is a hold on tenant " + String.join(", ", held);
+            }
+            return dropsLostHistory ? null : ShardPurge.Consent.WITHHELD.objection(lost);
+        }
     }
 
     private void count(int shard, ShardPurge.Outcome outcome) {
         rewritten.addAndGet(outcome.rewritten());
         deleted.addAndGet(outcome.deleted());
-        if (outcome.damage() != null) {
-            problems.put(shard, outcome.damage());
-        } else if (outcome.hasOtherHistory()) {
-            problems.put(shard,
-                    "volumes that a recovery or a restore gave up may hold removed events; --drop-lost-history deletes them");
+        String problem = outcome.problem();
+        if (problem != null) {
+            problems.put(shard, problem);
         }
     }
 

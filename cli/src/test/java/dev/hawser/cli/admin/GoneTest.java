@@ -144,6 +144,31 @@ class GoneTest {
     }
 
     @Test
+    void aLostHistoryStaysWhileATenantInItHasAHold() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            for (String tenant : List.of("held", "quiet")) {
+                cluster.ok("tenant create " + tenant);
+                cluster.ok("hold add " + tenant);
+            }
+            writeAndRemove(cluster);
+            copyFolders(cluster, "before");
+            try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+                client.append("held", "s", List.of(event("evidence-in-court")));
+            }
+            Vaults.flush(cluster);
+            putBack(cluster, "before");
+            cluster.ok("node vouch --accept-loss --put-back");
+
+            cluster.refused("archive purge --drop-lost-history", "there is a hold on tenant held");
+            assertHolds(dir.resolve("vault"), "evidence-in-court");
+            cluster.ok("hold release held");
+            cluster.refused("archive purge", "--drop-lost-history deletes them");
+            cluster.ok("archive purge --drop-lost-history");
+            assertEquals(List.of(), Markers.find(dir, REMOVED));
+        }
+    }
+
+    @Test
     void aShardIsNotRecoveredFromAMemberThatMissedThePurge() throws Exception {
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
             writeAndRemove(cluster);

@@ -150,7 +150,8 @@ public final class Purger {
             if (left.isEmpty()) {
                 try {
                     ShardPurge purge = new ShardPurge(objects, store);
-                    archive(Archiver.Depth.VOLUME, newest -> end(purge.run(newest, (_, _) -> true, false).damage()));
+                    archive(Archiver.Depth.VOLUME,
+                            newest -> end(purge.run(newest, (_, _) -> true, ShardPurge.Consent.WITHHELD).problem()));
                 } catch (StoreException failure) {
                     end(failure.getMessage());
                 }

@@ -230,7 +230,7 @@ class WipesTest {
     private static void purge(Stage s, long through) {
         wipe(s, through, s.nodes.stream().filter(node -> node.boot() != null).toList());
         ShardPurge purge = new ShardPurge(objects(s), (MemoryStore) s.world.archive.faultless());
-        purge.run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, false);
+        purge.run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, ShardPurge.Consent.WITHHELD);
     }
 
     static Base flush(Stage s, Archiver.Depth depth) {

@@ -1,0 +1,96 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedLog;
+import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's objects that its chain of bases does not name. Each is an abandoned upload, or part of a lost history and perhaps the last copy
+ * of its events. A missing certificate does not tell which, since a store can lose one. Every call may throw {@link StoreException}.
+ */
+public final class Strays {
+    private final ShardObjects objects;
+    private final List<Base> lost = new ArrayList<>();
+    /** Whether objects that no sound base describes may be of a lost history. */
+    private final boolean hasUnknown;
+
+    /** @param followsALoss whether the shard has been recovered or restored since its last finished purge */
+    Strays(ShardObjects objects, PageReader pages, Base newest, List<String> names, boolean followsALoss) {
+        this.objects = objects;
+        ArchivedLog live = new ArchivedLog(objects.cluster(), newest, pages, pages);
+        Set<Long> described = new HashSet<>();
+        for (Hash digest : names.stream().map(objects::parseBase).filter(Objects::nonNull).toList()) {
+            Base base = unlessDamaged(() -> objects.base(digest));
+            Boolean isDuplicate = base == null
+                    ? null
+                    : unlessDamaged(() -> base.end().index() <= newest.end().index()
+                            && live.slot(base.end().index()).position().equals(base.end()));
+            if (base != null && isDuplicate != null) {
+                described.add(base.attempt());
+                if (!isDuplicate || isCertified(base)) {
+                    lost.add(base);
+                }
+            }
+        }
+        hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream().map(objects::parse)
+                .anyMatch(object -> object != null && !described.contains(object.attempt()));
+    }
+
+    boolean mayBeLostHistory() {
+        return hasUnknown || !lost.isEmpty();
+    }
+
+    /** False only if the lost history is known to have no event of any of these tenants. */
+    public boolean mayHaveEventsOf(Predicate<Id128> tenants) {
+        return hasUnknown || lost.stream().anyMatch(base -> {
+            List<ChainPage.Link> links = base.isByTenant()
+                    ? unlessDamaged(() -> VolumeContents.links(objects, base))
+                    : null;
+            return links == null || links.stream().anyMatch(link -> link.body() == null && tenants.test(link.owner()));
+        });
+    }
+
+    /** Whether any era claims so. That only ever keeps a volume, so it needs no proof. */
+    private boolean isCertified(Base base) {
+        long end = base.end().index();
+        return Catalog.all(objects.store()).stream()
+                .anyMatch(era -> era.certificates(objects.shard(), end).takeWhile(item -> Catalog.through(item) == end)
+                        .anyMatch(item -> names(era.read(item), base.digest())));
+    }
+
+    private static boolean names(byte[] certificate, Hash base) {
+        try {
+            return ArchiveCertificate.read(new WireReader(certificate)).statement().base().equals(base);
+        } catch (MalformedException spoilt) {
+            return false;
+        }
+    }
+
+    /** For objects that nothing has certified, and that anyone may have made up. */
+    static <T> @Nullable T unlessDamaged(Supplier<T> read) {
+        try {
+            return Fetch.unlessDamaged(() -> Fetch.patiently(read), _ -> {});
+        } catch (MalformedException madeUp) {
+            return null;
+        }
+    }
+}
