@@ -240,6 +240,14 @@ public sealed interface Reply {
         }
     }
 
+    /** Which restores and recoveries a shard has been through, as {@link Anchor#history}. Below level 5 that is unknown. */
+    record History(int name) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(24).number(Integer.toUnsignedLong(name));
+        }
+    }
+
     /**
      * Where a tenant lives. This never changes.
      *
@@ -357,6 +365,8 @@ public sealed interface Reply {
         /** Clients know it by these words. They try the other nodes, which in the middle of an upgrade may be newer. */
         public static final Failure UNKNOWN_REQUEST = of(ErrorCode.UNAVAILABLE,
                 "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
+        /** Clients know it by these words from the erasure of one stream. */
+        public static final Failure TENANT_DELETED = of(ErrorCode.ERASED, "the tenant has been deleted");
         public static final Failure SKIPPED = of(ErrorCode.SKIPPED,
                 "not written, because an earlier append to its stream in this batch did not succeed");
 
@@ -377,6 +387,12 @@ public sealed interface Reply {
 
         public static Failure of(ErrorCode code, String message) {
             return new Failure(code, message, 0, 0);
+        }
+
+        /** For a writer that holds a {@link Guard}. */
+        public static Failure ofAnotherHistory(int shard) {
+            return of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
+                    + " has been through a restore or a recovery, which may have lost what this writer stored before");
         }
 
         public static Failure burst(String message) {
@@ -462,6 +478,7 @@ public sealed interface Reply {
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
             case 21 -> new Erased(in.string(), in.bool(), in.bool());
             case 22 -> new Usage(in.number(), in.number(), in.number(), in.number());
+            case 24 -> new History(Anchor.readBits(in));
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

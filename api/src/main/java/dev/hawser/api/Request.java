@@ -26,6 +26,10 @@ public sealed interface Request {
 
         List<StreamAppend> appends();
 
+        default Guard guard() {
+            return Guard.NONE;
+        }
+
         /** Whether an event has a time of its own, which a cluster takes from level 4. */
         default boolean hasTimes() {
             return appends().stream().anyMatch(append -> EventTimes.any(append.events()));
@@ -33,10 +37,18 @@ public sealed interface Request {
     }
 
     /** Answered by {@link Reply.Appended}. */
-    record Append(String key, String tenant, String stream, long expectedVersion, List<Event> events)
+    record Append(String key, String tenant, String stream, long expectedVersion, List<Event> events, Guard guard)
             implements
                 Write {
         public static final long ANY_VERSION = -1;
+
+        public Append(String key, String tenant, String stream, long expectedVersion, List<Event> events) {
+            this(key, tenant, stream, expectedVersion, events, Guard.NONE);
+        }
+
+        public Append guarded(Guard by) {
+            return new Append(key, tenant, stream, expectedVersion, events, by);
+        }
 
         @Override
         public List<StreamAppend> appends() {
@@ -50,7 +62,8 @@ public sealed interface Request {
 
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(hasTimes() ? 16 : 0).string(shown).string(tenant).string(stream).number(expectedVersion + 1)
+            guard.write(out).u8(hasTimes() ? 16 : 0).string(shown).string(tenant).string(stream)
+                    .number(expectedVersion + 1)
                     .list(events, Event::writeWithTime);
         }
 
@@ -86,7 +99,15 @@ public sealed interface Request {
      * Answered by {@link Reply.Batch}: appends that each succeed or fail alone, except that one is written only after
      * those before it on its stream. A client takes them for any of the tenant's shards, and a node for one.
      */
-    record Batch(String key, String tenant, List<StreamAppend> appends) implements Write {
+    record Batch(String key, String tenant, List<StreamAppend> appends, Guard guard) implements Write {
+        public Batch(String key, String tenant, List<StreamAppend> appends) {
+            this(key, tenant, appends, Guard.NONE);
+        }
+
+        public Batch guarded(Guard by) {
+            return new Batch(key, tenant, appends, by);
+        }
+
         @Override
         public String stream() {
             return appends.get(0).stream();
@@ -95,12 +116,12 @@ public sealed interface Request {
         /** One of the appends, as a request of its own. */
         public Append item(int place) {
             StreamAppend item = appends.get(place);
-            return new Append(key, tenant, item.stream(), item.expectedVersion(), item.events());
+            return new Append(key, tenant, item.stream(), item.expectedVersion(), item.events(), guard);
         }
 
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(18).string(shown).string(tenant).list(appends, StreamAppend::write);
+            guard.write(out).u8(18).string(shown).string(tenant).list(appends, StreamAppend::write);
         }
     }
 
@@ -259,6 +280,14 @@ public sealed interface Request {
         }
     }
 
+    /** Answered by {@link Reply.History}, at any replica, for any credential. It is linearizable. */
+    record History(String key, int shard) implements Request {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(24).string(shown).number(shard);
+        }
+    }
+
     /**
      * Answered by {@link Reply.Located}, at any node.
      *
@@ -400,6 +429,16 @@ public sealed interface Request {
         return atomic ? new Atomic(key, tenant, appends) : new Batch(key, tenant, appends);
     }
 
+    private static Write readGuarded(WireReader in) {
+        Guard guard = Guard.read(in);
+        return switch (in.u8()) {
+            case 0 -> Append.read(in, false).guarded(guard);
+            case 16 -> Append.read(in, true).guarded(guard);
+            case 18 -> ((Batch) readSeveral(in, false)).guarded(guard);
+            default -> throw new MalformedException("only an append or a batch has a guard");
+        };
+    }
+
     /** Returns null for a kind that this release does not know. */
     static @Nullable Request readIfKnown(WireReader in) {
         return switch (in.u8()) {
@@ -423,6 +462,8 @@ public sealed interface Request {
             case 20 -> Feed.read(in, false);
             case 21 -> new Erase(in.string(), in.string(), in.string(), in.optional(EraseOrder::read));
             case 22 -> new Usage(in.string(), in.string(), in.smallNumber());
+            case Guard.KIND -> readGuarded(in);
+            case 24 -> new History(in.string(), in.smallNumber());
             default -> null;
         };
     }

@@ -61,7 +61,7 @@ final class BatchParts {
         List<Reply> replies = new ArrayList<>();
         for (List<Integer> places : parts) {
             List<StreamAppend> appends = places.stream().map(batch.appends()::get).toList();
-            send.accept(new Request.Batch(batch.key(), batch.tenant(), appends), reply -> {
+            send.accept(new Request.Batch(batch.key(), batch.tenant(), appends, batch.guard()), reply -> {
                 for (int i = 0; i < places.size(); i++) {
                     results[places.get(i)] = reply instanceof Reply.Batch part ? part.results().get(i) : reply;
                 }

@@ -65,6 +65,8 @@ final class Checks {
                     Limits.listingProblem(streams.prefix(), streams.after(), streams.limit()));
         } else if (request instanceof Request.Usage usage) {
             problem = either(name("tenant name", usage.tenant()), number("shard", usage.shard()));
+        } else if (request instanceof Request.History history) {
+            problem = number("shard", history.shard());
         } else if (request instanceof Request.Locate locate) {
             problem = name("tenant name", locate.tenant());
         } else if (request instanceof Request.Call call) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps no state of its own: the events' ids make it safe to give the same events again, from the start. A stream
  * has one append under way at a time, which takes all of its events that have gathered. Small appends share batches.
+ * It does not go on past a restore or a recovery, which may have lost what it stored.
  */
 public final class Importer {
     /** An event that cannot be stored. All that were added before it are; none of its stream that came after it is. */
@@ -82,10 +84,9 @@ public final class Importer {
         }
     }
 
-    private final BiConsumer<Request, Consumer<Reply>> sender;
+    private final HistoryGuard guard;
     private final Runnable requireMayBlock;
     private final UnaryOperator<Event> keep;
-    private final String key;
     private final long patienceNanos;
     private final Map<Name, Lane> lanes = new HashMap<>();
     private final ArrayDeque<Lane> ready = new ArrayDeque<>();
@@ -102,24 +103,28 @@ public final class Importer {
     /** How long it has waited since the first setback, if nothing was stored since. Its caller's own pauses do not count. */
     private OptionalLong stuckNanos = OptionalLong.empty();
     private @Nullable RefusedException refused;
+    private @Nullable Consumer<RefusedException> skipper;
+    private Reply.@Nullable Failure lastSetback;
 
     /** @param patience how long to go on trying while nothing can be stored, as in an outage */
     public Importer(HawserClient client, Duration patience) {
-        this(client::sendParsed, client.scheduler()::requireMayBlock, Snapshots::of, client.key(), patience);
+        this(new HistoryGuard(client, false), client.scheduler()::requireMayBlock, Snapshots::of, patience);
     }
 
     /** For a server, which has its own way to the shards. Its events are not copied, so it must not change their arrays. */
     public Importer(BiConsumer<Request, Consumer<Reply>> sender, String key, Duration patience) {
-        this(sender, () -> {}, UnaryOperator.identity(), key, patience);
+        this(new HistoryGuard(sender, key, false), patience);
     }
 
-    private Importer(BiConsumer<Request, Consumer<Reply>> sender, Runnable requireMayBlock, UnaryOperator<Event> keep,
-            String key,
-            Duration patience) {
-        this.sender = sender;
+    /** Goes on from other importers that had this guard. Its events are not copied either. */
+    public Importer(HistoryGuard guard, Duration patience) {
+        this(guard, () -> {}, UnaryOperator.identity(), patience);
+    }
+
+    private Importer(HistoryGuard guard, Runnable requireMayBlock, UnaryOperator<Event> keep, Duration patience) {
+        this.guard = guard;
         this.requireMayBlock = requireMayBlock;
         this.keep = keep;
-        this.key = key;
         patienceNanos = patience.toNanos();
     }
 
@@ -127,6 +132,22 @@ public final class Importer {
     public Importer withoutBatches() {
         batches = false;
         return this;
+    }
+
+    /** Leaves out each event that the cluster refuses, and goes on. The listener runs on the caller's thread, and may throw. */
+    public Importer skipping(Consumer<RefusedException> listener) {
+        skipper = listener;
+        return this;
+    }
+
+    /** Why it last had to send an append again, or null if it never had to. */
+    public Reply.@Nullable Failure lastSetback() {
+        return lastSetback;
+    }
+
+    /** Whether another event can be added without a wait. */
+    public boolean hasRoom() {
+        return bufferedBytes < BUFFER_BYTES / 2;
     }
 
     /** Runs on the caller's thread after each append that is stored. */
@@ -172,7 +193,7 @@ public final class Importer {
             }
             send();
             while (bufferedBytes >= BUFFER_BYTES && refused == null) {
-                take(awaitAnswer());
+                awaitAnswer(Long.MAX_VALUE);
                 send();
             }
         }
@@ -188,26 +209,71 @@ public final class Importer {
     }
 
     /**
-     * Returns once every event is stored. Throws {@link RefusedException} for the first that cannot be, or
-     * {@link OutcomeUnknownException} if its patience runs out. After either, start again with another importer.
+     * Returns once every event is stored, and each shard has confirmed that it has had no restore or recovery meanwhile. Throws
+     * {@link RefusedException} for the first event that cannot be stored, {@link OutcomeUnknownException} if its patience runs
+     * out, or a {@link HawserException} with {@code LOST_IN_RESTORE}. After any of them, start again with another importer.
      */
     public void finish() throws InterruptedException {
+        flush();
+        confirm();
+    }
+
+    /** As {@link #finish()}, for a caller that has more to add: it asks the shards for no confirmation. */
+    public void flush() throws InterruptedException {
+        boolean unused = flush(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /** The same, but returns false if that takes longer. What is under way stays so, for the next call. */
+    public boolean flush(Duration most) throws InterruptedException {
         requireMayBlock.run();
+        long began = System.nanoTime();
         for (send(); sentBytes > 0; send()) {
-            take(awaitAnswer());
+            long left = most.toNanos() - (System.nanoTime() - began);
+            if (left <= 0) {
+                return false;
+            }
+            awaitAnswer(left);
         }
         if (refused != null) {
+            confirm();
             throw refused;
+        }
+        return true;
+    }
+
+    private void confirm() throws InterruptedException {
+        for (long began = System.nanoTime();; Thread.sleep(PAUSE_MILLIS)) {
+            try {
+                guard.confirm().get();
+                return;
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof HawserException refusal)) {
+                    throw new IllegalStateException(e);
+                } else if (refusal.code() == ErrorCode.UNAUTHENTICATED && refused != null) {
+                    throw refused;
+                } else if (!refusal.code().isPassing()) {
+                    throw refusal;
+                }
+                requirePatience(System.nanoTime() - began, refusal.failure());
+            }
         }
     }
 
-    private Answer awaitAnswer() throws InterruptedException {
+    private void requirePatience(long waitedNanos, Reply.Failure setback) {
+        if (waitedNanos >= patienceNanos) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, setback.message()));
+        }
+    }
+
+    private void awaitAnswer(long mostNanos) throws InterruptedException {
         long began = System.nanoTime();
-        Answer answer = answers.take();
+        Answer answer = answers.poll(mostNanos, TimeUnit.NANOSECONDS);
         if (stuckNanos.isPresent()) {
             stuckNanos = OptionalLong.of(stuckNanos.getAsLong() + System.nanoTime() - began);
         }
-        return answer;
+        if (answer != null) {
+            take(answer);
+        }
     }
 
     private static long weight(Event event) {
@@ -243,10 +309,10 @@ public final class Importer {
     }
 
     private void send(List<Sent> appends) {
-        Request.Batch batch = new Request.Batch(key, appends.get(0).lane.name.tenant,
+        Request.Batch batch = new Request.Batch(guard.key(), appends.get(0).lane.name.tenant,
                 appends.stream().map(append -> new StreamAppend(append.lane.name.stream, append.events)).toList());
         long sentAt = System.nanoTime();
-        sender.accept(appends.size() == 1 ? batch.item(0) : batch, reply -> {
+        guard.send(batch, reply -> {
             window.ended(sentAt, !(reply instanceof Reply.Failure));
             deliver(new Answer(appends, reply));
         });
@@ -332,12 +398,18 @@ public final class Importer {
                 lane.mostEvents = Math.max(1, events / SHRINK);
             }
             stuckNanos = OptionalLong.of(stuckNanos.orElse(0));
-            if (stuckNanos.getAsLong() >= patienceNanos) {
-                throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
-            }
+            lastSetback = failure;
+            requirePatience(stuckNanos.getAsLong(), failure);
+        } else if (failure.code() == ErrorCode.LOST_IN_RESTORE) {
+            throw HawserException.of(failure);
         } else if (events > 1) {
             // Halving finds the event at fault. It also parts an event from its own repeat, which is then skipped.
             lane.mostEvents = events / 2;
+        } else if (skipper != null) {
+            Numbered left = lane.waiting.remove();
+            bufferedBytes -= weight(left.event);
+            lane.mostEvents = 1;
+            skipper.accept(new RefusedException(left.number, failure));
         } else {
             refuse(lane.waiting.element().number, failure);
         }

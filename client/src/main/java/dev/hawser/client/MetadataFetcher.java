@@ -46,6 +46,8 @@ final class MetadataFetcher {
             return feed.tenant() == null ? place(call, feed.shard()) : locate(call, feed.tenant(), null);
         } else if (call.request instanceof Request.OfShard ofShard) {
             return locate(call, ofShard.tenant(), null);
+        } else if (call.request instanceof Request.History history) {
+            return place(call, history.shard());
         } else if (call.request instanceof Request.Call named && named.operation().equals(Request.Call.RECEIPT)) {
             return locateReceipt(call, new WireReader(named.body()));
         } else if (call.request instanceof Request.Locate locate) {

@@ -130,6 +130,7 @@ final class PendingCall {
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
                 || (request instanceof Request.Streams && reply instanceof Reply.Streams)
                 || (request instanceof Request.Usage && reply instanceof Reply.Usage)
+                || (request instanceof Request.History && reply instanceof Reply.History)
                 || (request instanceof Request.Locate && reply instanceof Reply.Located)
                 || (outgoing instanceof Request.Routes && reply instanceof Reply.Routes)
                 || (outgoing instanceof Request.ProveRoutes && reply instanceof Reply.RoutesProof)

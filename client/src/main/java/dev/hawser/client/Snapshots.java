@@ -16,10 +16,11 @@ final class Snapshots {
     static Request of(Request request) {
         if (request instanceof Request.Append append) {
             return new Request.Append(append.key(), append.tenant(), append.stream(), append.expectedVersion(),
-                    of(append.events()));
+                    of(append.events()), append.guard());
         }
         if (request instanceof Request.Batch batch) {
-            return new Request.Batch(batch.key(), batch.tenant(), batch.appends().stream().map(Snapshots::of).toList());
+            return new Request.Batch(batch.key(), batch.tenant(), batch.appends().stream().map(Snapshots::of).toList(),
+                    batch.guard());
         }
         if (request instanceof Request.Atomic atomic) {
             return new Request.Atomic(atomic.key(), atomic.tenant(),

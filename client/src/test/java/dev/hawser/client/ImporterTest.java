@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +34,7 @@ class ImporterTest {
     /** How many events each append has had. */
     private final List<Integer> sent = new ArrayList<>();
     private long added;
+    private int history = Anchor.ORIGINAL;
 
     static Stream<Reply.Failure> slowComparisons() {
         return Stream.of(Reply.Failure.ofTheArchive("slow"), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer"));
@@ -47,7 +52,7 @@ class ImporterTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void smallAppendsShareBatchesIfTheClusterTakesThem(boolean takesBatches) throws InterruptedException {
-        Importer importer = new Importer((request, onReply) -> {
+        Importer importer = over((request, onReply) -> {
             int appends = ((Request.Write) request).appends().size();
             sent.add(appends);
             onReply.accept(appends == 1
@@ -55,7 +60,7 @@ class ImporterTest {
                     : takesBatches
                             ? new Reply.Batch(Collections.nCopies(appends, stored(1)))
                             : Reply.Failure.of(ErrorCode.BAD_REQUEST, "needs level 4"));
-        }, "key", Duration.ZERO);
+        }, Duration.ZERO);
         for (int stream = 1; stream <= 3; stream++) {
             importer.add(stream, "t", "s" + stream, Event.json("e", "", "1"));
         }
@@ -89,13 +94,13 @@ class ImporterTest {
     void fewAppendsAreUnderWayWhileEachIsSlow() throws InterruptedException {
         AtomicInteger underWay = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();
-        Importer importer = new Importer((request, onReply) -> {
+        Importer importer = over((request, onReply) -> {
             most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
             CompletableFuture.delayedExecutor(1100, TimeUnit.MILLISECONDS).execute(() -> {
                 underWay.decrementAndGet();
                 onReply.accept(stored(1));
             });
-        }, "key", Duration.ofMinutes(1));
+        }, Duration.ofMinutes(1));
         for (int stream = 1; stream <= 5; stream++) {
             importer.add(stream, "t", "s" + stream, Event.binary("e", "", new byte[1_000_000]));
         }
@@ -106,14 +111,14 @@ class ImporterTest {
     @Test
     void aLinkThatCarriesHalfAMegabyteWithinADeadlineIsEnough() throws InterruptedException {
         AtomicInteger underWay = new AtomicInteger();
-        Importer importer = new Importer((request, onReply) -> {
+        Importer importer = over((request, onReply) -> {
             int events = ((Request.Append) request).events().size();
             boolean fits = underWay.addAndGet(events) <= 10;
             CompletableFuture.delayedExecutor(1100, TimeUnit.MILLISECONDS).execute(() -> {
                 underWay.addAndGet(-events);
                 onReply.accept(fits ? stored(events) : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the link is full"));
             });
-        }, "key", Duration.ZERO);
+        }, Duration.ZERO);
         for (int event = 1; event <= 20; event++) {
             importer.add(event, "t", "s", Event.binary("e" + event, "", new byte[50_000]));
         }
@@ -121,10 +126,37 @@ class ImporterTest {
         assertEquals(20, importer.written());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void itNeitherGoesOnNorEndsWellAfterARecovery(int laterEvents) throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1), ImporterTest::stored);
+        add(importer, 10, 1);
+        importer.flush();
+        history++;
+        add(importer, laterEvents, 1);
+        assertEquals(ErrorCode.LOST_IN_RESTORE, assertThrows(HawserException.class, importer::finish).code());
+        assertEquals(List.of(10), sent);
+    }
+
     private Importer importer(Duration patience, IntFunction<Reply> answer) {
-        return new Importer((request, onReply) -> {
+        return over((request, onReply) -> {
             sent.add(((Request.Append) request).events().size());
             onReply.accept(answer.apply(sent.get(sent.size() - 1)));
+        }, patience);
+    }
+
+    /** Of a cluster with one shard. */
+    private Importer over(BiConsumer<Request, Consumer<Reply>> writes, Duration patience) {
+        return new Importer((request, onReply) -> {
+            if (!(request instanceof Request.Write write)) {
+                onReply.accept(request instanceof Request.Locate
+                        ? new Reply.Located(new ShardRange(0, 1, 1))
+                        : new Reply.History(history));
+            } else if (write.guard().isNone() || write.guard().history() == history) {
+                writes.accept(request, onReply);
+            } else {
+                onReply.accept(Reply.Failure.ofAnotherHistory(0));
+            }
         }, "key", patience);
     }
 

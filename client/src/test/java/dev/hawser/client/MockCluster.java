@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Key;
@@ -206,6 +207,8 @@ final class MockCluster implements AutoCloseable {
             return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
         } else if (request instanceof Request.Locate) {
             return new Reply.Located(SHARDS, new TenantProof(0, Hash.ZERO, List.of()).encode());
+        } else if (request instanceof Request.History) {
+            return new Reply.History(Anchor.ORIGINAL);
         } else if (request instanceof Request.Append append) {
             return node == leader ? append(append) : misrouted;
         } else if (request instanceof Request.Read read) {

@@ -1,17 +1,19 @@
 package dev.hawser.kafka;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
 import dev.hawser.kafka.RecordMapper.Write;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
-/** Stores a batch of records, each stream's in order, and finds those that cannot be stored. */
+/** Stores one batch of records, each stream's in order, a little at a time, and finds those that cannot be stored. */
 final class BatchWriter {
     /** A record that is itself at fault. */
     record BadRecord(SinkRecord record, String cause) {
@@ -21,94 +23,87 @@ final class BatchWriter {
         }
     }
 
-    private static final int GROWTH = 8;
-
     private final RecordMapper mapper;
-    private final Supplier<Importer> importers;
-    private final boolean tolerant;
-    /** Kept between batches, since it has learned how much the link carries. */
-    private Importer importer;
+    private final Importer importer;
+    private final List<Write> writes = new ArrayList<>();
+    private final List<BadRecord> bad = new ArrayList<>();
+    private int added;
 
     /** @param tolerant whether to go on past a bad record */
-    BatchWriter(RecordMapper mapper, Supplier<Importer> importers, boolean tolerant) {
+    BatchWriter(List<SinkRecord> records, RecordMapper mapper, HistoryGuard guard, boolean tolerant) {
         this.mapper = mapper;
-        this.importers = importers;
-        this.tolerant = tolerant;
-        importer = importers.get();
-    }
-
-    /**
-     * Returns the bad records, once all others are stored. Unless it is tolerant it returns only the first, and has stored
-     * all before that one and no later one of its stream. After an exception, the batch can be given again.
-     */
-    List<BadRecord> write(Collection<SinkRecord> records) throws InterruptedException {
-        List<BadRecord> bad = new ArrayList<>();
-        List<Write> writes = new ArrayList<>(records.size());
-        for (SinkRecord record : records) {
+        importer = new Importer(guard, Duration.ofNanos(Long.MAX_VALUE));
+        if (tolerant) {
+            importer.skipping(refusal -> bad.add(blame(refusal)));
+        }
+        for (int i = 0; i < records.size() && (tolerant || bad.isEmpty()); i++) {
             try {
-                writes.add(mapper.map(record));
+                writes.add(mapper.map(records.get(i)));
             } catch (DataException e) {
-                bad.add(new BadRecord(record, String.valueOf(e.getMessage())));
-                if (!tolerant) {
-                    break;
-                }
+                bad.add(new BadRecord(records.get(i), String.valueOf(e.getMessage())));
             }
         }
-        bad.addAll(0, storeAll(writes));
-        return tolerant || bad.isEmpty() ? bad : bad.subList(0, 1);
     }
 
-    /** Returns those that the cluster refuses. After each it sends few at a time, so that many refusals stay cheap. */
-    private List<BadRecord> storeAll(List<Write> writes) throws InterruptedException {
-        List<BadRecord> bad = new ArrayList<>();
-        List<Write> rest = writes;
-        int most = writes.size();
-        while (!rest.isEmpty() && (tolerant || bad.isEmpty())) {
-            int count = Math.min(most, rest.size());
-            try {
-                store(rest.subList(0, count));
-                rest = rest.subList(count, rest.size());
-                most = count * GROWTH;
-            } catch (Importer.RefusedException refusal) {
-                int at = (int) refusal.number();
-                String tenant = rest.get(at).tenant();
-                ErrorCode code = refusal.failure().code();
-                String cause = code.code() + " in the tenant '" + tenant + "': " + refusal.getMessage();
-                if (!blamesRecord(code)) {
-                    throw new ConnectException("Hawser refuses this connector's writes with " + cause, refusal);
+    /** Works for about so long at most, and returns whether every record is now stored or bad. */
+    boolean advance(Duration most) throws InterruptedException {
+        long began = System.nanoTime();
+        try {
+            do {
+                for (; added < writes.size() && importer.hasRoom(); added++) {
+                    Write write = writes.get(added);
+                    importer.addParsed(added, write.tenant(), write.stream(), write.event());
                 }
-                bad.add(new BadRecord(rest.get(at).record(), cause));
-                rest = rest.subList(at + 1, rest.size());
-                if (isAboutTenant(code)) {
-                    rest.stream().filter(write -> write.tenant().equals(tenant))
-                            .forEach(write -> bad.add(new BadRecord(write.record(), cause)));
-                    rest = rest.stream().filter(write -> !write.tenant().equals(tenant)).toList();
+                if (!importer.flush(most.minusNanos(System.nanoTime() - began))) {
+                    return false;
                 }
-                most = GROWTH;
-            }
+            } while (added < writes.size());
+        } catch (Importer.RefusedException refusal) {
+            bad.clear();
+            bad.add(blame(refusal));
         }
+        return true;
+    }
+
+    /** Unless it is tolerant, only the first. It has then stored all before that one, and no later one of its stream. */
+    List<BadRecord> bad() {
         return bad;
     }
 
-    /** A refusal that every record would get must stop the task, or the whole topic would pass for bad records. */
-    private boolean blamesRecord(ErrorCode code) {
-        return code == ErrorCode.ID_CONFLICT || (isAboutTenant(code) && mapper.recordsChooseTenant());
+    Reply.@Nullable Failure lastSetback() {
+        return importer.lastSetback();
     }
 
-    private static boolean isAboutTenant(ErrorCode code) {
-        return code == ErrorCode.FORBIDDEN || code == ErrorCode.FROZEN;
-    }
-
-    private void store(List<Write> writes) throws InterruptedException {
-        try {
-            for (int i = 0; i < writes.size(); i++) {
-                Write write = writes.get(i);
-                importer.addParsed(i, write.tenant(), write.stream(), write.event());
-            }
-            importer.finish();
-        } catch (RuntimeException | InterruptedException e) {
-            importer = importers.get();
-            throw e;
+    private BadRecord blame(Importer.RefusedException refusal) {
+        Write write = writes.get((int) refusal.number());
+        if (!isOfRecord(refusal.failure())) {
+            throw refusalOfAll(write.tenant(), refusal.failure());
         }
+        return new BadRecord(write.record(), cause(write.tenant(), refusal.failure()));
+    }
+
+    static ConnectException refusalOfAll(String tenant, Reply.Failure refusal) {
+        return new ConnectException("Hawser refuses this connector's writes with " + cause(tenant, refusal));
+    }
+
+    private static String cause(String tenant, Reply.Failure refusal) {
+        return refusal.code().code() + " in the tenant '" + tenant + "': " + refusal.message()
+                + (refusal.code() == ErrorCode.ID_CONFLICT
+                        ? ". If the topic was deleted and created again, add it to " + HawserSinkConnector.GENERATIONS
+                                + ", and reset its offsets"
+                        : "");
+    }
+
+    /** A refusal that every record would get must stop the task, or the whole topic would pass for bad records. */
+    private boolean isOfRecord(Reply.Failure refusal) {
+        return switch (refusal.code()) {
+            case ID_CONFLICT, TOO_LARGE -> true;
+            case FORBIDDEN, FROZEN -> mapper.recordsChooseTenant();
+            case ERASED -> mapper.recordsChooseTenant()
+                    || (mapper.recordsChooseStream() && !refusal.equals(Reply.Failure.TENANT_DELETED));
+            // The mapper has found what is malformed, so a bad request is one that this cluster's level does not allow.
+            case BAD_REQUEST, UNAUTHENTICATED, BAD_TOKEN, VERSION_CONFLICT, LOST_IN_RESTORE, SKIPPED, HELD -> false;
+            case OVERLOADED, UNAVAILABLE, BEHIND, DISK_FULL, OUTCOME_UNKNOWN, MISROUTED -> false;
+        };
     }
 }

@@ -6,56 +6,69 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 
-/** Joins Connect's deliveries while they keep coming, so that a commit in Hawser carries more than one poll's records. */
+/**
+ * Holds every record from its delivery until it is stored, and so knows which offsets may be committed. It joins deliveries while
+ * they keep coming, so that a commit in Hawser carries more than one poll's records.
+ */
 final class Batcher {
     static final int FULL_RECORDS = 5000;
     static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final Consumer<List<SinkRecord>> store;
     private final List<SinkRecord> held = new ArrayList<>();
+    /** The lowest offset of each partition that was dropped, and has not come again. Connect still counts it as delivered. */
+    private final Map<TopicPartition, Long> dropped = new HashMap<>();
     private long heldSince;
+    private boolean due;
 
-    Batcher(Consumer<List<SinkRecord>> store) {
-        this.store = store;
-    }
-
-    /** An empty delivery stores what is held. If storing throws, this delivery is not kept, since Connect repeats it. */
     void add(Collection<SinkRecord> delivery, long nowNanos) {
         if (held.isEmpty()) {
             heldSince = nowNanos;
+            due = false;
         }
-        if (!delivery.isEmpty() && held.size() + delivery.size() < FULL_RECORDS
-                && nowNanos - heldSince < LINGER_NANOS) {
-            held.addAll(delivery);
-        } else {
-            List<SinkRecord> batch = new ArrayList<>(held);
-            batch.addAll(delivery);
-            store.accept(batch);
-            held.clear();
+        held.addAll(delivery);
+        if (!dropped.isEmpty()) {
+            delivery.forEach(record -> dropped.remove(partitionOf(record)));
         }
+        due |= delivery.isEmpty() || held.size() >= FULL_RECORDS || nowNanos - heldSince >= LINGER_NANOS;
     }
 
     boolean isEmpty() {
         return held.isEmpty();
     }
 
-    /** The offsets that pass no record which is still held. */
+    /** Whether it holds records that should wait for no more. */
+    boolean isDue() {
+        return due && !held.isEmpty();
+    }
+
+    List<SinkRecord> records() {
+        return List.copyOf(held);
+    }
+
+    /** So many of the first records are stored, or have been reported as bad. */
+    void release(int count) {
+        held.subList(0, count).clear();
+    }
+
+    /** The offsets that pass no record which is not stored. */
     Map<TopicPartition, OffsetAndMetadata> committable(Map<TopicPartition, OffsetAndMetadata> delivered) {
+        Map<TopicPartition, Long> lowest = new HashMap<>(dropped);
+        held.forEach(record -> lowest.merge(partitionOf(record), record.originalKafkaOffset(), Math::min));
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(delivered);
-        for (int i = held.size() - 1; i >= 0; i--) {
-            offsets.replace(partitionOf(held.get(i)), new OffsetAndMetadata(held.get(i).originalKafkaOffset()));
-        }
+        offsets.replaceAll((partition, end) -> new OffsetAndMetadata(
+                Math.min(end.offset(), lowest.getOrDefault(partition, Long.MAX_VALUE))));
         return offsets;
     }
 
-    /** Their next owner gets these partitions' records again. */
-    void drop(Collection<TopicPartition> partitions) {
-        held.removeIf(record -> partitions.contains(partitionOf(record)));
+    /** Their next owner gets these partitions' records again. Returns whether it held any. */
+    boolean drop(Collection<TopicPartition> partitions) {
+        held.stream().filter(record -> partitions.contains(partitionOf(record)))
+                .forEach(record -> dropped.merge(partitionOf(record), record.originalKafkaOffset(), Math::min));
+        return held.removeIf(record -> partitions.contains(partitionOf(record)));
     }
 
     private static TopicPartition partitionOf(SinkRecord record) {

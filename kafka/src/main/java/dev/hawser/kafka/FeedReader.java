@@ -23,7 +23,6 @@ final class FeedReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
     /** Connect can pause or stop a task only between its polls. */
     private static final Duration WAIT = Duration.ofMillis(500);
-    private static final long WARNING_GAP_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final FeedScope scope;
     private final EventMapper mapper;
@@ -31,7 +30,8 @@ final class FeedReader implements AutoCloseable {
     private final @Nullable String start;
     private final HawserClient client;
     private @Nullable Follower follower;
-    private long warnedAt = System.nanoTime() - WARNING_GAP_NANOS;
+    private final Warnings outages = new Warnings(LOG,
+            "Cannot read all of Hawser's feed just now, and will keep trying: {}");
 
     /** @param start a cursor, or null for the beginning */
     FeedReader(AbstractConfig config, @Nullable String start) {
@@ -87,9 +87,8 @@ final class FeedReader implements AutoCloseable {
     }
 
     private void warnOf(Reply.@Nullable Failure trouble) {
-        if (trouble != null && System.nanoTime() - warnedAt >= WARNING_GAP_NANOS) {
-            warnedAt = System.nanoTime();
-            LOG.warn("Cannot read all of Hawser's feed just now, and will keep trying: {}", trouble.message());
+        if (trouble != null) {
+            outages.warn(trouble.message());
         }
     }
 

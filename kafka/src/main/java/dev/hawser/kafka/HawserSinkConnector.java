@@ -14,6 +14,9 @@ import org.apache.kafka.connect.sink.SinkConnector;
 public final class HawserSinkConnector extends SinkConnector {
     static final String TYPE = "hawser.type";
     static final String FORMAT = "hawser.format";
+    /** Names the restores and recoveries for which the offsets have been moved back. See {@link Clearance}. */
+    static final String HISTORY = "hawser.history";
+    static final String GENERATIONS = "hawser.topic.generations";
     static final String JSON = "json";
 
     private Map<String, String> settings = Map.of();
@@ -31,7 +34,15 @@ public final class HawserSinkConnector extends SinkConnector {
                         "The event's type." + placeholders)
                 .define(FORMAT, ConfigDef.Type.STRING, JSON, ConfigDef.ValidString.in(JSON, "binary"),
                         Importance.MEDIUM,
-                        "Whether a record's value is stored as JSON, which it must then be, or as binary data.");
+                        "Whether a record's value is stored as JSON, which it must then be, or as binary data.")
+                .define(HISTORY, ConfigDef.Type.STRING, Clearance.ORIGINAL, new ConfigDef.NonNullValidator(),
+                        Importance.LOW,
+                        "After a restore or a recovery of Hawser: the name that the failed task gives, once the offsets are moved back.")
+                .define(GENERATIONS, ConfigDef.Type.STRING, "",
+                        ConfigDef.CompositeValidator.of(new ConfigDef.NonNullValidator(),
+                                Settings.checkedBy(RecordMapper::generations)),
+                        Importance.LOW,
+                        "For topics that were deleted and created again: TOPIC:2 for the second of that name, and so on, separated by commas.");
     }
 
     @Override
@@ -46,7 +57,7 @@ public final class HawserSinkConnector extends SinkConnector {
 
     @Override
     public Config validate(Map<String, String> proposed) {
-        return Settings.validate(definition(), proposed);
+        return Settings.validate(definition(), proposed, UnsafeSettings.ofSink(proposed));
     }
 
     @Override

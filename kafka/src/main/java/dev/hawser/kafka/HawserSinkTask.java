@@ -1,11 +1,13 @@
 package dev.hawser.kafka;
 
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.Importer;
-import dev.hawser.client.OutcomeUnknownException;
-import dev.hawser.kafka.BatchWriter.BadRecord;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.HistoryGuard;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -13,24 +15,36 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores the records that Connect delivers, and lets it commit only the offsets of those that Hawser holds. */
+/**
+ * Stores the records that Connect delivers, and lets it commit only the offsets of those that Hawser holds.
+ *
+ * <p>It never hands a delivery back with a {@code RetriableException}. Connect keeps such a delivery through a rebalance if a
+ * transformation has renamed its topic, and offers it again ahead of the partition's earlier records. So the task takes every delivery,
+ * and pauses its partitions while it is behind.
+ */
 public final class HawserSinkTask extends SinkTask {
     private static final Logger LOG = LoggerFactory.getLogger(HawserSinkTask.class);
-    /** After this the batch goes back to Connect, which keeps the consumer in its group, and offers the batch again. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    /** Connect can stop the task, or keep its consumer in the group, only between deliveries. */
+    private static final Duration TURN = Duration.ofSeconds(1);
     private static final long RETRY_MILLIS = 500;
+    private static final long IDLE_MILLIS = 2000;
 
-    private final Batcher batcher = new Batcher(this::store);
+    private final Batcher batcher = new Batcher();
+    private final Warnings delays = new Warnings(LOG, "Hawser takes no writes just now, or takes them slowly: {}");
     private @Nullable HawserClient client;
+    private @Nullable RecordMapper mapper;
+    private @Nullable Clearance clearance;
+    private @Nullable BadRecords badRecords;
+    /** At work on the first {@link #writing} of the records that are held. */
     private @Nullable BatchWriter writer;
-    private boolean tolerant;
+    private int writing;
+    private boolean paused;
 
     @Override
     public String version() {
@@ -40,19 +54,76 @@ public final class HawserSinkTask extends SinkTask {
     @Override
     public void start(Map<String, String> settings) {
         AbstractConfig config = new AbstractConfig(HawserSinkConnector.definition(), settings, false);
-        tolerant = String.valueOf(settings.get("errors.tolerance")).trim().equalsIgnoreCase("all");
-        HawserClient connected = Settings.connect(config);
-        client = connected;
-        writer = new BatchWriter(new RecordMapper(config), () -> new Importer(connected, PATIENCE), tolerant);
+        UnsafeSettings.refuse(UnsafeSettings.ofSink(settings));
+        badRecords = new BadRecords(context, settings);
+        mapper = new RecordMapper(config, settings);
+        client = Settings.connect(config);
+        clearance = new Clearance(client, config.getString(Settings.TENANT), mapper.recordsChooseTenant(),
+                config.getString(HawserSinkConnector.HISTORY));
     }
 
     @Override
     public void put(Collection<SinkRecord> records) {
         batcher.add(records, System.nanoTime());
-        if (!batcher.isEmpty()) {
-            // Ends Connect's next poll at once if no more records are waiting.
-            context.timeout(1);
+        try {
+            work();
+            // While records are held, Connect's next poll ends at once if no more are waiting.
+            context.timeout(batcher.isEmpty() ? IDLE_MILLIS : 1);
+        } catch (HawserException e) {
+            if (e.code() == ErrorCode.LOST_IN_RESTORE) {
+                Objects.requireNonNull(clearance).withdraw();
+                writer = null;
+            } else if (!e.code().isPassing()) {
+                throw e;
+            }
+            delays.warn(e.failure().message());
+            context.timeout(RETRY_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConnectException("Interrupted while writing to Hawser", e);
         }
+        if (paused || batcher.isDue()) {
+            pauseWhileBehind();
+        }
+    }
+
+    private void work() throws InterruptedException {
+        HistoryGuard guard = Objects.requireNonNull(clearance).await(TURN);
+        if (guard == null || !batcher.isDue()) {
+            return;
+        }
+        BadRecords bad = Objects.requireNonNull(badRecords);
+        if (writer == null) {
+            List<SinkRecord> batch = batcher.records();
+            writing = batch.size();
+            writer = new BatchWriter(batch, Objects.requireNonNull(mapper), guard, bad.areTolerated());
+        }
+        if (writer.advance(TURN)) {
+            bad.report(writer.bad());
+            batcher.release(writing);
+            writer = null;
+        } else {
+            Reply.Failure setback = writer.lastSetback();
+            if (setback != null) {
+                delays.warn(setback.message());
+            }
+        }
+    }
+
+    private void pauseWhileBehind() {
+        paused = batcher.isDue();
+        TopicPartition[] all = context.assignment().toArray(TopicPartition[]::new);
+        if (paused) {
+            context.pause(all);
+        } else {
+            context.resume(all);
+        }
+    }
+
+    /** Connect remembers a pause across a rebalance. */
+    @Override
+    public void open(Collection<TopicPartition> partitions) {
+        pauseWhileBehind();
     }
 
     @Override
@@ -60,33 +131,11 @@ public final class HawserSinkTask extends SinkTask {
         return batcher.committable(delivered);
     }
 
+    /** An append that is left under way does no harm: all before it in its stream are stored, and its ids are known again. */
     @Override
     public void close(Collection<TopicPartition> partitions) {
-        batcher.drop(partitions);
-    }
-
-    private void store(Collection<SinkRecord> records) {
-        try {
-            Objects.requireNonNull(writer).write(records).forEach(this::report);
-        } catch (OutcomeUnknownException e) {
-            context.timeout(RETRY_MILLIS);
-            throw new RetriableException("Hawser takes no writes just now: " + e.getMessage(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ConnectException("Interrupted while writing to Hawser", e);
-        }
-    }
-
-    private void report(BadRecord bad) {
-        // Connect has a reporter only if it has a dead letter queue or an error log.
-        ErrantRecordReporter reporter = context.errantRecordReporter();
-        if (reporter != null) {
-            reporter.report(bad.record(), bad.error());
-        } else if (tolerant) {
-            LOG.warn("Skipping a record, since errors.tolerance is all. {}", bad.error().getMessage());
-        }
-        if (!tolerant) {
-            throw bad.error();
+        if (batcher.drop(partitions)) {
+            writer = null;
         }
     }
 

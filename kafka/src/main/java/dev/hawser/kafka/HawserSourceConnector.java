@@ -3,6 +3,7 @@ package dev.hawser.kafka;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -48,8 +49,13 @@ public final class HawserSourceConnector extends SourceConnector {
                         "If a restore lost events that were already copied, go on from where it cut the log.");
     }
 
+    static List<String> problems(Map<String, String> settings) {
+        return Stream.concat(Stream.ofNullable(scopeProblem(settings)), UnsafeSettings.ofSource(settings).stream())
+                .toList();
+    }
+
     /** Why the settings name no feed, or null. Leaving the tenant out by mistake must not copy every tenant's events. */
-    static @Nullable String scopeProblem(Map<String, String> settings) {
+    private static @Nullable String scopeProblem(Map<String, String> settings) {
         boolean all = Boolean.parseBoolean(String.valueOf(settings.get(ALL_TENANTS)).trim());
         if (all == (settings.get(Settings.TENANT) != null)) {
             return "Either set " + Settings.TENANT + ", or set " + ALL_TENANTS + " to true";
@@ -69,13 +75,7 @@ public final class HawserSourceConnector extends SourceConnector {
 
     @Override
     public Config validate(Map<String, String> proposed) {
-        Config result = Settings.validate(definition(), proposed);
-        String problem = scopeProblem(proposed);
-        if (problem != null) {
-            result.configValues().stream().filter(value -> value.name().equals(Settings.TENANT))
-                    .forEach(value -> value.addErrorMessage(problem));
-        }
-        return result;
+        return Settings.validate(definition(), proposed, problems(proposed));
     }
 
     @Override

@@ -15,11 +15,15 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
@@ -34,6 +38,8 @@ final class RecordMapper {
     private static final String HEADER = "header.";
     /** Leaves room in an id for the three numbers that follow. */
     private static final int LONGEST_TOPIC = 200;
+    private static final int HEADER_FRAME_BYTES = 4;
+    private static final Pattern GENERATION = Pattern.compile("([a-zA-Z0-9._-]+):([1-9][0-9]{0,8})");
     private static final JsonFactory JSON = new JsonFactory();
     private static final JsonConverter STRUCTURES = new JsonConverter();
 
@@ -50,8 +56,16 @@ final class RecordMapper {
     private final Template<SinkRecord> stream;
     private final Template<SinkRecord> type;
     private final boolean json;
+    private final Map<String, Integer> generations;
+    /** Whether the converter has parsed plain JSON, and so may have changed its numbers. */
+    private final boolean keysAreParsed;
+    /** Whether the converter has taken the quotes off a value that is a string. */
+    private final boolean valuesAreParsed;
 
-    RecordMapper(AbstractConfig config) {
+    RecordMapper(AbstractConfig config, Map<String, String> settings) {
+        generations = generations(config.getString(HawserSinkConnector.GENERATIONS));
+        keysAreParsed = UnsafeSettings.uses(settings, "key.converter", "Json");
+        valuesAreParsed = UnsafeSettings.uses(settings, "value.converter", "Json");
         tenant = template(config.getString(Settings.TENANT));
         stream = template(config.getString(Settings.STREAM));
         type = template(config.getString(HawserSinkConnector.TYPE));
@@ -60,6 +74,17 @@ final class RecordMapper {
 
     static Template<SinkRecord> template(String text) {
         return new Template<>(text, RecordMapper::field);
+    }
+
+    static Map<String, Integer> generations(String text) {
+        Map<String, Integer> generations = new HashMap<>();
+        for (String item : text.isBlank() ? new String[0] : text.split(",", -1)) {
+            Matcher parts = GENERATION.matcher(item.strip());
+            if (!parts.matches() || generations.put(parts.group(1), Integer.valueOf(parts.group(2))) != null) {
+                throw new IllegalArgumentException("name each topic once, as in payments:2,usage:3");
+            }
+        }
+        return generations;
     }
 
     private static Function<SinkRecord, String> field(String name) {
@@ -94,9 +119,32 @@ final class RecordMapper {
         return !tenant.isConstant();
     }
 
+    boolean recordsChooseStream() {
+        return !stream.isConstant();
+    }
+
+    /** About how many bytes it has in Kafka. */
+    static long size(ConnectRecord<?> record) {
+        long size = size(record.key()) + size(record.value());
+        for (Header header : record.headers()) {
+            size += size(header.key()) + size(header.value()) + HEADER_FRAME_BYTES;
+        }
+        return size;
+    }
+
+    private static long size(@Nullable Object part) {
+        return (part instanceof byte[] bytes ? bytes : String.valueOf(part).getBytes(StandardCharsets.UTF_8)).length;
+    }
+
     /** Throws {@link DataException} for a record that no cluster would take. */
     Write map(SinkRecord record) {
-        byte[] data = bytes(record.valueSchema(), record.value());
+        if (keysAreParsed && record.keySchema() == null && record.key() != null && !(record.key() instanceof String)) {
+            throw new DataException(
+                    "its key is no string, so JsonConverter may have changed it; set key.converter to ByteArrayConverter");
+        }
+        byte[] data = valuesAreParsed && json && record.value() != null
+                ? STRUCTURES.fromConnectData("", record.valueSchema(), record.value())
+                : bytes(record.valueSchema(), record.value());
         if (data == null) {
             data = (json ? "null" : "").getBytes(StandardCharsets.UTF_8);
         }
@@ -127,11 +175,12 @@ final class RecordMapper {
     }
 
     /**
-     * Stored events have these ids, so the form can never change. The timestamp tells a record from the one at the same
-     * offset of an earlier topic with the same name.
+     * Stored events have these ids, so the form can never change. The generation tells a record from the one at the same
+     * offset of an earlier topic with the same name, and so, as a rule, does the timestamp.
      */
-    private static String id(SinkRecord record) {
-        String topic = record.originalTopic();
+    private String id(SinkRecord record) {
+        int generation = generations.getOrDefault(record.originalTopic(), 1);
+        String topic = record.originalTopic() + (generation == 1 ? "" : "#" + generation);
         if (topic.length() > LONGEST_TOPIC) {
             topic = "#" + UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8));
         }

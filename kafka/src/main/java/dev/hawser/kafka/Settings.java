@@ -61,14 +61,15 @@ final class Settings {
         }
     }
 
-    /** Adds what a definition cannot check: that the profile loads, and that no setting is misspelled. */
-    static Config validate(ConfigDef definition, Map<String, String> settings) {
+    /** Adds what a definition cannot check: that the profile loads, that no setting is misspelled, and the caller's {@code problems}. */
+    static Config validate(ConfigDef definition, Map<String, String> settings, List<String> problems) {
         Map<String, ConfigValue> values = definition.validateAll(settings);
         // Connect counts only the errors of settings that are defined.
         ConfigValue first = Objects.requireNonNull(values.get(PROFILE_FILE));
         settings.keySet().stream().filter(name -> name.startsWith("hawser.") && !values.containsKey(name))
                 .forEach(name -> first.addErrorMessage("There is no setting " + name + "; this connector takes "
                         + String.join(", ", definition.names())));
+        problems.forEach(first::addErrorMessage);
         try {
             Profile unused = profile(new AbstractConfig(common(), settings, false));
         } catch (ConfigException e) {

@@ -1,49 +1,36 @@
 package dev.hawser.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
-    private final List<List<SinkRecord>> stored = new ArrayList<>();
-    private boolean down;
-    private final Batcher batcher = new Batcher(batch -> {
-        if (down) {
-            throw new RetriableException("down");
-        }
-        stored.add(batch);
-    });
+    private final Batcher batcher = new Batcher();
 
     @Test
     void aBatchEndsWhenItIsFullOrOldOrNothingMoreComes() {
-        batcher.add(records(0, 0, 1), 0);
-        batcher.add(records(0, 1, Batcher.FULL_RECORDS), 0);
-        batcher.add(records(1, 0, 1), 0);
-        batcher.add(records(1, 1, 2), Batcher.LINGER_NANOS);
-        batcher.add(records(2, 0, 1), Batcher.LINGER_NANOS);
-        batcher.add(List.of(), Batcher.LINGER_NANOS);
-        assertEquals(List.of(records(0, 0, Batcher.FULL_RECORDS), records(1, 0, 2), records(2, 0, 1)), stored);
+        assertEquals(List.of(), deliver(records(0, 0, 1), 0));
+        assertEquals(records(0, 0, Batcher.FULL_RECORDS), deliver(records(0, 1, Batcher.FULL_RECORDS), 0));
+        assertEquals(List.of(), deliver(records(1, 0, 1), 0));
+        assertEquals(records(1, 0, 2), deliver(records(1, 1, 2), Batcher.LINGER_NANOS));
+        assertEquals(List.of(), deliver(records(2, 0, 1), Batcher.LINGER_NANOS));
+        assertEquals(records(2, 0, 1), deliver(List.of(), Batcher.LINGER_NANOS));
     }
 
     @Test
     void noOffsetPassesARecordUntilItIsStored() {
         batcher.add(records(0, 5, 8), 0);
-        down = true;
-        assertThrows(RetriableException.class, () -> batcher.add(records(0, 8, 9), Batcher.LINGER_NANOS));
-        assertEquals(offsets(5, 3), batcher.committable(offsets(8, 3)));
-
-        down = false;
         batcher.add(records(0, 8, 9), Batcher.LINGER_NANOS);
-        assertEquals(List.of(records(0, 5, 9)), stored);
+        assertEquals(offsets(5, 3), batcher.committable(offsets(9, 3)));
+        batcher.release(3);
+        assertEquals(offsets(8, 3), batcher.committable(offsets(9, 3)));
+        batcher.release(1);
         assertEquals(offsets(9, 3), batcher.committable(offsets(9, 3)));
     }
 
@@ -52,8 +39,25 @@ class BatcherTest {
         batcher.add(records(0, 0, 2), 0);
         batcher.add(records(1, 0, 2), 0);
         batcher.drop(List.of(new TopicPartition("bills", 0)));
-        batcher.add(List.of(), 0);
-        assertEquals(List.of(records(1, 0, 2)), stored);
+        assertEquals(records(1, 0, 2), deliver(List.of(), 0));
+    }
+
+    @Test
+    void noOffsetPassesADroppedRecordUntilItsPartitionComesAgain() {
+        batcher.add(records(0, 5, 8), 0);
+        batcher.drop(List.of(new TopicPartition("bills", 0)));
+        assertEquals(offsets(5, 3), batcher.committable(offsets(8, 3)));
+        batcher.add(records(0, 5, 8), 0);
+        batcher.release(3);
+        assertEquals(offsets(8, 3), batcher.committable(offsets(8, 3)));
+    }
+
+    /** Returns what is then stored. */
+    private List<SinkRecord> deliver(List<SinkRecord> delivery, long nowNanos) {
+        batcher.add(delivery, nowNanos);
+        List<SinkRecord> batch = batcher.isDue() ? batcher.records() : List.of();
+        batcher.release(batch.size());
+        return batch;
     }
 
     /** As they are after a transformation has renamed their topic. */

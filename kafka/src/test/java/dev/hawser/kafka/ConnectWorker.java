@@ -97,10 +97,12 @@ final class ConnectWorker implements AutoCloseable {
         call("PUT", "/connectors/" + name + "/resume", null);
     }
 
-    void awaitFailure(String name, String cause) throws Exception {
+    /** Returns the trace. */
+    String awaitFailure(String name, String cause) throws Exception {
         eventually(() -> assertEquals("FAILED", status(name).at("/tasks/0/state").asText()));
         String trace = status(name).at("/tasks/0/trace").asText();
         assertTrue(trace.contains(cause), trace);
+        return trace;
     }
 
     void deleteConnectors() throws Exception {

@@ -84,7 +84,8 @@ final class Hawser implements AutoCloseable {
     /** From the topic of this name to the tenant of this name. Each change is "name=value", or a name to leave out. */
     Map<String, String> sink(String name, String... changes) {
         return settings(name, Map.of("connector.class", HawserSinkConnector.class.getName(), "topics", name,
-                "key.converter", BYTES, "header.converter", BYTES), changes);
+                "key.converter", BYTES, "header.converter", BYTES, "consumer.override.isolation.level",
+                "read_committed"), changes);
     }
 
     /** From the tenant to the topic NAME-out. */

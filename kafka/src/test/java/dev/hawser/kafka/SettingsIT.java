@@ -28,6 +28,15 @@ class SettingsIT extends Rig {
             sink   | hawser.stream={key           | braces
             sink   | hawser.stream=${key}         | dollar sign
             sink   | hawser.format=avro           | json, binary
+            sink   | hawser.topic.generations=a   | as in payments:2
+            sink   | consumer.override.isolation.level                | aborted transactions
+            sink   | consumer.override.enable.auto.commit=true        | records that are not stored
+            sink   | value.converter                                  | Set value.converter
+            sink   | value.converter=JsonConverter                    | for plain JSON
+            sink   | header.converter                                 | Set header.converter
+            sink   | header.converter=SimpleHeaderConverter           | look like numbers
+            source | errors.tolerance=all                             | leaves out events
+            source | producer.override.acks=1                         | loses events
             source | hawser.tenant                | Either set hawser.tenant
             source | hawser.all.tenants=true      | Either set hawser.tenant
             source | hawser.topic                 | hawser.topic

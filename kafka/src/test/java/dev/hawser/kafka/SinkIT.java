@@ -10,11 +10,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -37,9 +42,7 @@ class SinkIT extends Rig {
         paid.headers().add("code", "007".getBytes(UTF_8)).add("code", new byte[]{-1, 0}).add("none", null);
         broker.producer.send(paid).get();
         broker.producer.send(new ProducerRecord<>(name, 0, time, "Zoë", (String) null)).get();
-        runSink(2, "hawser.stream=account-{key}", "transforms=route", "transforms.route.regex=.*",
-                "transforms.route.type=org.apache.kafka.connect.transforms.RegexRouter",
-                "transforms.route.replacement=Renamed");
+        runSink(2, renamed("hawser.stream=account-{key}"));
 
         String start = "{\"kafka\":{\"topic\":\"" + name + "\",\"partition\":0,\"offset\":";
         String middle = ",\"timestamp\":" + time + ",\"key\":\"Zoë\",";
@@ -60,9 +63,11 @@ class SinkIT extends Rig {
                 {"schema": {"type": "struct", "fields": [{"field": "cents", "type": "int64"},
                   {"field": "note", "type": "string", "optional": true, "default": "none"}]},
                  "payload": {"cents": 9007199254740993, "note": null}}""");
-        runSink(1, "value.converter=org.apache.kafka.connect.json.JsonConverter",
+        broker.send(name, "a", """
+                {"schema": {"type": "string"}, "payload": "123"}""");
+        runSink(2, "value.converter=org.apache.kafka.connect.json.JsonConverter",
                 "value.converter.replace.null.with.default=false");
-        assertEquals(List.of("{\"cents\":9007199254740993,\"note\":null}"), hawser.data(name));
+        assertEquals(List.of("{\"cents\":9007199254740993,\"note\":null}", "\"123\""), hawser.data(name));
     }
 
     @Test
@@ -105,6 +110,162 @@ class SinkIT extends Rig {
         }
         runSink(1);
         assertEquals(List.of("100", "100"), hawser.data(name));
+    }
+
+    @Test
+    void aRecordOfARemadeTopicIsNotTakenForAnotherOfTheSameTime() throws Exception {
+        sendRequests("first", "same");
+        runSink(2);
+        resetOffsets();
+        broker.admin.deleteTopics(List.of(name)).all().get();
+        broker.createTopic(name, 1);
+        sendRequests("second", "same");
+        worker.resume(name);
+        worker.awaitFailure(name, "hawser.topic.generations");
+        assertEquals(0, broker.committedBy(name));
+
+        runSink(2, "hawser.topic.generations=" + name + ":2");
+        assertEquals(4, hawser.data(name).size());
+    }
+
+    private void sendRequests(String... requests) throws Exception {
+        try (KafkaProducer<String, String> producer = broker.newProducer()) {
+            for (String request : requests) {
+                ProducerRecord<String, String> record = new ProducerRecord<>(name, 0, time, "a", "100");
+                record.headers().add("request", request.getBytes(UTF_8));
+                producer.send(record).get();
+            }
+        }
+    }
+
+    @Test
+    void renamedRecordsKeepTheirOrderThroughRebalancesWhileHawserTakesNone() throws Exception {
+        broker.send(name, "a", "0");
+        runSink(1, renamed("tasks.max=2", "consumer.override.max.poll.records=50"));
+        eventually(() -> assertEquals(2, members().size()));
+        hawser.admin("tenant", "quota", name, "1");
+        int logged = worker.process.log().length();
+        List<String> values = IntStream.range(0, 12_000).mapToObj(String::valueOf).toList();
+        values.stream().skip(1).forEach(value -> broker.producer.send(new ProducerRecord<>(name, "a", value)));
+        eventually(() -> assertTrue(worker.process.log().substring(logged).contains("Hawser takes no writes")));
+        for (int i = 0; i < 3; i++) {
+            Set<String> before = members();
+            worker.call("POST", "/connectors/" + name + "/tasks/1/restart", null);
+            eventually(() -> {
+                Set<String> now = members();
+                assertTrue(now.size() == 2 && !now.equals(before));
+            });
+            assertTrue(broker.committedBy(name) <= hawser.data(name).size());
+        }
+        hawser.admin("tenant", "quota", name, "0");
+        eventually(() -> assertEquals(values.size(), broker.committedBy(name)));
+        assertIterableEquals(values, hawser.data(name));
+    }
+
+    /** None during a rebalance. */
+    private Set<String> members() throws Exception {
+        ConsumerGroupDescription group = broker.admin.describeConsumerGroups(List.of("connect-" + name)).all().get()
+                .get("connect-" + name);
+        return group.groupState() == GroupState.STABLE
+                ? group.members().stream().map(MemberDescription::consumerId).collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    @Test
+    void aSinkThatAQuotaHoldsBackStopsWhenItIsTold() throws Exception {
+        hawser.admin("tenant", "quota", name, "5000");
+        for (int i = 0; i < 1000; i++) {
+            broker.producer.send(new ProducerRecord<>(name, "meter-" + i, "1".repeat(2000)));
+        }
+        broker.producer.flush();
+        worker.put(name, hawser.sink(name));
+        eventually(() -> assertFalse(hawser.data(name).isEmpty()));
+        worker.stop(name);
+        assertFalse(worker.process.log().contains("Graceful stop of task " + name));
+    }
+
+    @Test
+    void anErasedStreamMakesBadRecordsButTheDeletedTenantOfAllStopsTheTask() throws Exception {
+        try (Hawser own = new Hawser(dir.resolve("erasing"), "cluster", "up", "--nodes", "1", "--shards", "1",
+                "--archive", dir.resolve("erasing-vault").toString())) {
+            own.createTenant(name, 1);
+            own.admin("stream", "erase", name, "left", "--yes");
+            broker.send(name, "left", null);
+            broker.send(name, "stays", "1");
+            worker.put(name, own.sink(name, withDeadLetters()));
+            eventually(() -> assertEquals(2, broker.committedBy(name)));
+            assertEquals(List.of("1"), own.data(name));
+            assertDeadLetters("'left' has been erased");
+
+            own.admin("tenant", "delete", name, "--yes");
+            broker.send(name, "stays", "2");
+            worker.awaitFailure(name, "the tenant has been deleted");
+        }
+    }
+
+    @Test
+    void aBadRecordThatIsTooLargeForTheDeadLettersStopsTheTask() throws Exception {
+        broker.send(name, "a", "1".repeat(1_060_000));
+        worker.put(name, hawser.sink(name, withDeadLetters("producer.override.max.request.size")));
+        worker.awaitFailure(name, "offset 0 of " + name);
+        assertEquals(0, broker.committedBy(name));
+        runSink(1, withDeadLetters());
+        assertDeadLetters("1048576 bytes");
+    }
+
+    @Test
+    void aStoredRecordIsNoDeadLetterBesideARefusedOneOfItsTenant() throws Exception {
+        broker.send(name, "a", null);
+        broker.send(name, "b", "1");
+        runSink(2, "transforms=drop", "transforms.drop.type=org.apache.kafka.connect.transforms.Filter",
+                "transforms.drop.predicate=empty",
+                "predicates=empty",
+                "predicates.empty.type=org.apache.kafka.connect.transforms.predicates.RecordIsTombstone");
+        resetOffsets();
+        hawser.admin("tenant", "freeze", name);
+        runSink(2, withDeadLetters("hawser.tenant={topic}"));
+        assertDeadLetters("offset 0 of");
+    }
+
+    @Test
+    void aCredentialThatOnlyReadsStopsEvenATaskWhoseRecordsChooseTheirTenant() throws Exception {
+        hawser.admin("credential", "create", name, "--read", "--out", hawser.profile("reader"));
+        broker.send(name, "a", "1");
+        worker.put(name, hawser.sink(name,
+                withDeadLetters("hawser.tenant={topic}", "hawser.profile.file=" + hawser.profile("reader"))));
+        worker.awaitFailure(name, "may not write");
+        assertEquals(0, broker.committedBy(name));
+    }
+
+    @Test
+    void aRestoreStopsTheSinkUntilItsOffsetsHaveGoneBack() throws Exception {
+        String vault = dir.resolve("sink-vault").toString();
+        String admin;
+        try (Hawser live = new Hawser(dir.resolve("sink-live"), "cluster", "up", "--nodes", "1", "--shards", "1",
+                "--archive", vault)) {
+            admin = live.cluster.adminProfile().toString();
+            live.createTenant(name, 1);
+            live.admin("archive", "flush");
+            assertEquals(0, new ProcessBuilder("cp", "-a", vault, vault + "-kept").start().waitFor());
+            broker.send(name, "a", "1");
+            worker.put(name, live.sink(name));
+            eventually(() -> assertEquals(1, broker.committedBy(name)));
+        }
+        broker.send(name, "a", "2");
+        try (Hawser restored = new Hawser(dir.resolve("sink-restored"), "cluster", "restore", "--archive",
+                vault + "-kept",
+                "--accept-loss", "--profile", admin)) {
+            restored.admin("credential", "create", name, "--out", restored.profile(name));
+            worker.put(name, restored.sink(name));
+            String history = worker.awaitFailure(name, "lost_in_restore")
+                    .replaceFirst("(?s).*hawser.history to (\\w+).*", "$1");
+            assertEquals(List.of(), restored.data(name));
+
+            resetOffsets();
+            worker.put(name, restored.sink(name, "hawser.history=" + history));
+            worker.resume(name);
+            eventually(() -> assertEquals(List.of("1", "2"), restored.data(name)));
+        }
     }
 
     @Test
@@ -176,12 +337,19 @@ class SinkIT extends Rig {
     }
 
     private String[] withDeadLetters(String... more) {
-        List<String> changes = new ArrayList<>(List.of(more));
-        changes.addAll(List.of("errors.tolerance=all", "errors.deadletterqueue.topic.name=" + name + "-dead",
+        return joined(more, "errors.tolerance=all", "errors.deadletterqueue.topic.name=" + name + "-dead",
                 "errors.deadletterqueue.topic.replication.factor=1",
                 "errors.deadletterqueue.context.headers.enable=true",
-                "producer.override.max.request.size=4000000"));
-        return changes.toArray(String[]::new);
+                "producer.override.max.request.size=4000000");
+    }
+
+    private static String[] renamed(String... more) {
+        return joined(more, "transforms=route", "transforms.route.regex=.+", "transforms.route.replacement=Renamed",
+                "transforms.route.type=org.apache.kafka.connect.transforms.RegexRouter");
+    }
+
+    private static String[] joined(String[] overrides, String... changes) {
+        return Stream.concat(Stream.of(changes), Stream.of(overrides)).toArray(String[]::new);
     }
 
     private void assertDeadLetters(String... causes) throws Exception {

@@ -1,5 +1,6 @@
 package dev.hawser.kafka;
 
+import static dev.hawser.kafka.Await.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,7 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 
@@ -103,16 +108,39 @@ class SourceIT extends Rig {
         String large = "x".repeat(Limits.APPEND_BYTES);
         hawser.append("large", "a", "Paid", "1");
         hawser.client.append("large", "a", List.of(Event.binary("large", "Scanned", large.getBytes(UTF_8))));
+        hawser.append("large", "a", "Paid", "33");
+        broker.admin
+                .createTopics(List
+                        .of(new NewTopic("large-out", 1, (short) 1).configs(Map.of("max.message.bytes", "1000000"))))
+                .all().get();
         try (ConnectWorker plain = new ConnectWorker(dir.resolve("plain"), broker, QUICK_JVM, false)) {
             plain.put("large", hawser.source("large"));
             plain.awaitFailure("large", "max.request.size");
             hawser.append("large", "a", "Paid", "3");
             plain.put("large", hawser.source("large", "producer.override.max.request.size=1100000"));
+            eventually(() -> plain.awaitFailure("large", "the server will accept"));
+            broker.admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "large-out"),
+                    List.of(new AlterConfigOp(new ConfigEntry("max.message.bytes", "1100000"),
+                            AlterConfigOp.OpType.SET))))
+                    .all().get();
+            plain.call("POST", "/connectors/large/tasks/0/restart", null);
             // This worker promises only at least once.
-            assertEquals(List.of(1, large.length()), broker
+            assertEquals(List.of(1, large.length(), 2), broker
                     .read("large-out", records -> !records.isEmpty() && records.getLast().value().equals("3")).stream()
                     .map(record -> record.value().length()).distinct().toList());
         }
+    }
+
+    @Test
+    void aFirstEventThatIsFilteredOutHoldsNothingUp() throws Exception {
+        hawser.createTenant("sifted", 1);
+        hawser.client.append("sifted", "a", List.of(Event.json("noted", "Paid", "1").withMetadata("{\"a\": 1}")));
+        hawser.append("sifted", "a", "Paid", "2");
+        worker.put("sifted", hawser.source("sifted", "transforms=drop", "transforms.drop.predicate=noted",
+                "transforms.drop.type=org.apache.kafka.connect.transforms.Filter", "predicates=noted",
+                "predicates.noted.name=hawser.metadata",
+                "predicates.noted.type=org.apache.kafka.connect.transforms.predicates.HasHeaderKey"));
+        assertValues("sifted-out", "2");
     }
 
     @Test

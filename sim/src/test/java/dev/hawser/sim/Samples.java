@@ -6,6 +6,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.api.EraseOrder;
 import dev.hawser.api.Event;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Key;
 import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
@@ -193,6 +194,10 @@ public final class Samples {
                 new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3, "/"),
                 new Request.Usage(key, "tenant-1", 1), new Reply.Usage(4, 3, 2, 1),
                 Passes.sign(new Request.Erase(key, "tenant-1", "s"), "cluster", 1),
+                new Request.History(key, 1), new Reply.History(-2),
+                new Request.Append(key, "tenant-1", "s", 1, List.of(Event.json("e", "t", "1")), new Guard(-2, true)),
+                new Request.Batch(key, "tenant-1", List.of(new StreamAppend("s", List.of(Event.json("e", "t", "1")))),
+                        new Guard(2, false)),
                 new Reply.Erased("token", true, false),
                 new Change.DeleteTenant("tenant"), new Change.ResumeExpiry(), new Change.SetRetention("tenant", "p", 1),
                 new Change.ClearRetention("tenant", "p"),

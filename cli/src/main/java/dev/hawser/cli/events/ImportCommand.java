@@ -9,6 +9,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.Importer;
 import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.node.http.EventLines;
@@ -82,6 +83,9 @@ public final class ImportCommand extends HawserCommand {
         } catch (OutcomeUnknownException stuck) {
             throw CliException.unknown("nothing could be stored for " + timeout + " s: " + stuck.getMessage()
                     + ". Run the command again, which skips what is stored");
+        } catch (HawserException stopped) {
+            throw CliException.of(stopped.code(), stopped.failure().message()
+                    + ". Run the command again from the first line, which skips what is stored");
         }
         wrote("every line is stored");
         long events = importer.written() + importer.skipped();

@@ -120,6 +120,8 @@ public final class Appends implements HostedShard.Listener {
             append.answer(Reply.Failure.SKIPPED);
         } else if (!takesProposals()) {
             redirect(append);
+        } else if (!append.guard.isNone() && append.guard.history() != Lineage.toCommit(loop, shard).name()) {
+            refuseOtherHistory(append);
         } else if (isLookedUp(append) && !waitsFor(before, append)
                 && !isErased(append, append.unsequenced, lookup(append)) && !isRepeat(append) && !isFrozen(append)) {
             long newest = proposer.holding(append.unsequenced.streamKey());
@@ -134,6 +136,15 @@ public final class Appends implements HostedShard.Listener {
             } else {
                 conflict(append, newest);
             }
+        }
+    }
+
+    /** It may be this leader whose history was given up, so it proves itself first. */
+    private void refuseOtherHistory(PendingAppend append) {
+        if (append.provedFresh) {
+            append.answer(Reply.Failure.ofAnotherHistory(shard.id));
+        } else {
+            retryWhenFresh(append);
         }
     }
 
@@ -308,7 +319,8 @@ public final class Appends implements HostedShard.Listener {
 
     /** Apart, since its first run discards the compiled code around it, which would be that of every append. */
     private void beginComparing(PendingAppend append) {
-        Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored);
+        Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored,
+                append.guard.comparesMetadata());
         long term = shard.row.term();
         long deadline = loop.now() + loop.timeouts.archiveRead();
         loop.platform.offload(false, () -> {

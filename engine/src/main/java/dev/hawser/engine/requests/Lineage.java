@@ -5,6 +5,8 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Eras;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
@@ -16,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * later replica can tell how much of the reader's log it has kept.
  */
 record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
+    /** On the loop: that in which an entry would commit, if it were proposed now. */
+    static Lineage toCommit(Loop loop, HostedShard shard) {
+        return new Lineage(loop.directory.eras(), shard.id, shard.replica.history().forks());
+    }
+
     /** For {@link Anchor#history}. */
     int name() {
         return name(eras.all().size(), forks.size());

@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Overlap {
     private final int shard;
     private long committed;
     private final UnsequencedAppend unsequenced;
+    private final boolean comparesMetadata;
     private final List<String> changed = new ArrayList<>();
     private final List<String> misplaced = new ArrayList<>();
     private @Nullable StoredPrefix prefix;
@@ -41,8 +43,10 @@ final class Overlap {
      * @param committed entries after it are ignored, so that all the lookups see one state of the log
      * @param prefix the events that came before this append's in the request, and are known to be stored
      */
-    Overlap(int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
+    Overlap(int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix,
+            boolean comparesMetadata) {
         this.shard = shard;
+        this.comparesMetadata = comparesMetadata;
         this.committed = committed;
         this.unsequenced = unsequenced;
         this.prefix = prefix;
@@ -99,7 +103,7 @@ final class Overlap {
         int place = eventBatch.unsequenced().eventKeys().indexOf(key);
         Event event = unsequenced.events().get(compared);
         long version = eventBatch.firstVersion() + place;
-        if (!repeats(event, eventBatch, place)) {
+        if (!repeats(event, eventBatch, place) || (comparesMetadata && !hasMetadataOf(event, eventBatch, place))) {
             changed.add(event.id());
         } else if (firstNew < compared) {
             misplace(event, unsequenced.events().get(firstNew).id());
@@ -119,6 +123,11 @@ final class Overlap {
         }
         Event first = stored.unsequenced().events().get(place);
         return PositionSaves.isSave(stored.unsequenced()) ? PositionSaves.repeats(event, first) : event.repeats(first);
+    }
+
+    private static boolean hasMetadataOf(Event event, EventBatch stored, int place) {
+        return stored.hasStubs()
+                || Arrays.equals(event.metadata(), stored.unsequenced().events().get(place).metadata());
     }
 
     private void misplace(Event event, String after) {

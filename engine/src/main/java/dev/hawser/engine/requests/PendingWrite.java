@@ -1,5 +1,6 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
@@ -18,6 +19,7 @@ abstract sealed class PendingWrite extends Pending implements Runnable, FairQueu
     /** Null for the node's own appends, which do not queue. */
     final @Nullable Payer tenant;
     private final @Nullable Tenant owner;
+    final Guard guard;
     /** What it counts for in the queue. */
     final long bytes;
     /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
@@ -38,6 +40,7 @@ abstract sealed class PendingWrite extends Pending implements Runnable, FairQueu
         appends = admitted.appends();
         tenant = admitted.payer();
         owner = admitted.owner();
+        guard = admitted.guard();
         this.bytes = bytes;
         deadline = admitted.permit().checkedAt() + loop.timeouts.request();
     }
@@ -48,6 +51,7 @@ abstract sealed class PendingWrite extends Pending implements Runnable, FairQueu
         this.appends = appends;
         tenant = null;
         owner = null;
+        guard = Guard.NONE;
         bytes = 0;
         deadline = loop.platform.nanos() + loop.timeouts.request();
     }

@@ -1,8 +1,10 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Loop;
@@ -167,6 +169,13 @@ final class Reads {
                             Math.max(0, usage.events() - removed.events()),
                             Math.max(0, usage.bytes() - removed.bytes()));
                 }), shard::refusal));
+    }
+
+    /** From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5. */
+    void history(HostedShard shard, PendingRead pending) {
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> pending.answer(new Reply.History(
+                loop.directory.level() < Build.FIFTH_LEVEL ? Anchor.UNKNOWN : Lineage.toCommit(loop, shard).name())),
+                shard::refusal));
     }
 
     void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one replica's committed removals hide, whether or not the bytes have gone yet. It serves one reader, for one page. */
 public final class Removed {
-    public static final Reply.Failure TENANT_DELETED = Reply.Failure.of(ErrorCode.ERASED,
-            "the tenant has been deleted");
+    public static final Reply.Failure TENANT_DELETED = Reply.Failure.TENANT_DELETED;
 
     private final StoreReads store;
     private final int shard;

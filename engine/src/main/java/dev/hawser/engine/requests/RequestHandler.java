@@ -174,7 +174,7 @@ public final class RequestHandler {
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
             case Request.OfShard ofShard -> ofShard.tenant();
-            case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> null;
+            case Request.Routes _,Request.History _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> null;
         };
         Tenant tenant = name == null ? null : directory.tenant(name);
         if (!allows(credential, request)) {
@@ -227,7 +227,7 @@ public final class RequestHandler {
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
             case Request.Feed feed ->
                 feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
-            case Request.Routes _,Request.Keyless _,Request.OpenTunnel _ -> true;
+            case Request.Routes _,Request.History _,Request.Keyless _,Request.OpenTunnel _ -> true;
             case Request.Call _ -> false;
         };
     }
@@ -266,6 +266,7 @@ public final class RequestHandler {
                 feed(feed, tenant, new PendingRead(loop, permit, reservation, reply));
             case Request.Usage usage -> usage(usage.shard(), Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
+            case Request.History history -> history(history.shard(), new PendingRead(loop, permit, reservation, reply));
             case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Locate locate ->
@@ -302,7 +303,7 @@ public final class RequestHandler {
             return DISK_STUCK;
         }
         long bytes = Footprint.of(write);
-        Admitted admitted = new Admitted(Appends.of(shard), tenant, Payer.tenant(tenant.name()), permit);
+        Admitted admitted = new Admitted(Appends.of(shard), tenant, Payer.tenant(tenant.name()), permit, write.guard());
         Reply.Failure refusal = admission.admit(admitted.payer(), admitted.appends().proposer, reservation, bytes,
                 permit.checkedAt());
         if (refusal != null) {
@@ -372,6 +373,12 @@ public final class RequestHandler {
         return tenant.shards().contains(id)
                 ? startRead(id, pending, shard -> reads.usage(shard, pending, tenant))
                 : Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not one of the tenant's");
+    }
+
+    private @Nullable Reply history(int id, PendingRead pending) {
+        return id < directory.shardCount()
+                ? startRead(id, pending, shard -> reads.history(shard, pending))
+                : Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no shard " + id);
     }
 
     private @Nullable Reply startRead(int id, PendingRead pending, Consumer<HostedShard> start) {

@@ -17,9 +17,12 @@ final class UnfinishedOverlaps {
 
     private record Key(long term, Id128 stream, @Nullable StoredPrefix stored, Hash events) {
         static Key of(long term, PendingAppend append) {
-            WireWriter out = new WireWriter();
+            WireWriter out = new WireWriter().bool(append.guard.comparesMetadata());
             for (Event event : append.unsequenced.events()) {
                 event.writeWithoutMetadata(out);
+                if (append.guard.comparesMetadata()) {
+                    out.bytes(event.metadata());
+                }
             }
             return new Key(term, append.unsequenced.streamKey(), append.stored, Sha256.of(out));
         }

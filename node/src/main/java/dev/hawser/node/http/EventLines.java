@@ -77,7 +77,7 @@ public final class EventLines {
                 case PositionSave _ -> positionSaves++;
             }
             if (inLull && parsed.isEmpty() && ahead.isEmpty()) {
-                importer.finish();
+                importer.flush();
             }
         }
         importer.finish();

@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Guard;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
@@ -123,6 +127,23 @@ class ImportAndListTest {
         assertEquals(2, assertThrows(Importer.RefusedException.class,
                 () -> importer.add(2, "typed", "s", Event.json("b", "", "{"))).number());
         assertEquals(List.of(new StreamHead("s", 1)), cluster.nodes.admin().streams("typed", "", null, 9).streams());
+    }
+
+    @Test
+    void aGuardedAppendIsWrittenOnlyInItsHistory() {
+        String key = cluster.tenant("guarded", 1);
+        HawserClient client = cluster.nodes.admin();
+        int history = ((Reply.History) client.send(new Request.History(key, client.locate("guarded").first())).join())
+                .name();
+        Request.Append append = new Request.Append(key, "guarded", "s", Request.Append.ANY_VERSION,
+                List.of(Event.json("a", "", "1")));
+        for (Request elsewhere : List.of(append.guarded(new Guard(history + 1, false)),
+                new Request.Batch(key, "guarded", append.appends(), new Guard(history + 1, false)))) {
+            Reply reply = client.send(elsewhere).join();
+            assertEquals(ErrorCode.LOST_IN_RESTORE,
+                    ((Reply.Failure) (reply instanceof Reply.Batch batch ? batch.results().get(0) : reply)).code());
+        }
+        assertEquals(1, ((Reply.Appended) client.send(append.guarded(new Guard(history, false))).join()).written());
     }
 
     @Test

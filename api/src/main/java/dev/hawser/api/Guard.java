@@ -1,0 +1,38 @@
+package dev.hawser.api;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/**
+ * What an append or a batch requires of its shard. A cluster takes one from level 5.
+ *
+ * @param history as {@link Reply.History} named it. In any other history, nothing is written, and the answer is
+ *     {@link ErrorCode#LOST_IN_RESTORE}.
+ * @param comparesMetadata whether an event that has a stored one's id, and other metadata, is a conflict
+ */
+public record Guard(int history, boolean comparesMetadata) {
+    public static final Guard NONE = new Guard(Anchor.UNKNOWN, false);
+
+    static final int KIND = 23;
+
+    public Guard {
+        if (history == Anchor.UNKNOWN && comparesMetadata) {
+            throw new IllegalArgumentException("a guard names a history");
+        }
+    }
+
+    public boolean isNone() {
+        return history == Anchor.UNKNOWN;
+    }
+
+    /** It comes before its request. */
+    WireWriter write(WireWriter out) {
+        return isNone() ? out : out.u8(KIND).number(Integer.toUnsignedLong(history)).bool(comparesMetadata);
+    }
+
+    static Guard read(WireReader in) {
+        int history = Anchor.readBits(in);
+        WireReader.require(history != Anchor.UNKNOWN, "a guard names a history");
+        return new Guard(history, in.bool());
+    }
+}

@@ -1,0 +1,155 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Guard;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Keeps a long series of writes in one history of each shard: the one that the shard had when it was first asked. A restore or a
+ * recovery begins another, which may lack the earlier writes. The later ones then get {@code lost_in_restore}, so that none
+ * overtakes those that were lost. Below level 5 it guards nothing. Applications get one with their {@link Importer}.
+ */
+public final class HistoryGuard {
+    private static final int QUESTIONS_AT_ONCE = 16;
+
+    private final BiConsumer<Request, Consumer<Reply>> sender;
+    private final String key;
+    private final boolean comparesMetadata;
+    private final Map<Request, CompletableFuture<Reply>> underWay = new ConcurrentHashMap<>();
+    private final Map<String, ShardRange> tenants = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> histories = new ConcurrentHashMap<>();
+
+    /** For events whose JSON has been checked, and whose arrays nobody will change. See {@link Guard#comparesMetadata}. */
+    public HistoryGuard(HawserClient client, boolean comparesMetadata) {
+        this(client::sendParsed, client.key(), comparesMetadata);
+    }
+
+    /** For a server, which has its own way to the shards. */
+    public HistoryGuard(BiConsumer<Request, Consumer<Reply>> sender, String key, boolean comparesMetadata) {
+        this.sender = sender;
+        this.key = key;
+        this.comparesMetadata = comparesMetadata;
+    }
+
+    String key() {
+        return key;
+    }
+
+    /** Asks those of the shards that have not answered before. The future fails with a {@link HawserException}. */
+    public CompletableFuture<Void> learn(Collection<Integer> shards) {
+        return askAll(shards.stream().filter(shard -> !histories.containsKey(shard)).toList());
+    }
+
+    /** Asks every shard again that has answered before. The future fails as a write to it would. */
+    public CompletableFuture<Void> confirm() {
+        return askAll(List.copyOf(histories.keySet()));
+    }
+
+    /** The histories, by shard, of those that had already been restored or recovered when they first answered. */
+    public SortedMap<Integer, Integer> recovered() {
+        SortedMap<Integer, Integer> recovered = new TreeMap<>(histories);
+        recovered.values().removeAll(List.of(Anchor.UNKNOWN, Anchor.ORIGINAL));
+        return recovered;
+    }
+
+    private CompletableFuture<Void> askAll(List<Integer> shards) {
+        CompletableFuture<?>[] queues = new CompletableFuture<?>[QUESTIONS_AT_ONCE];
+        Arrays.fill(queues, CompletableFuture.completedFuture(0));
+        for (int i = 0; i < shards.size(); i++) {
+            int shard = shards.get(i);
+            queues[i % queues.length] = queues[i % queues.length].thenCompose(before -> historyNow(shard));
+        }
+        return CompletableFuture.allOf(queues);
+    }
+
+    private CompletableFuture<Integer> historyNow(int shard) {
+        return ask(new Request.History(key, shard)).thenApply(reply -> {
+            int now = Reply.Failure.UNKNOWN_REQUEST.equals(reply)
+                    ? Anchor.UNKNOWN
+                    : expect(Reply.History.class, reply).name();
+            int first = histories.merge(shard, now, (known, told) -> known == Anchor.UNKNOWN ? told : known);
+            if (first != now) {
+                throw HawserException.of(Reply.Failure.ofAnotherHistory(shard));
+            }
+            return now;
+        });
+    }
+
+    /** Sends appends that are each to another stream. A single one goes as a plain append, and is answered as one. */
+    void send(Request.Batch batch, Consumer<Reply> onReply) {
+        ShardRange known = tenants.get(batch.tenant());
+        if (known == null) {
+            then(ask(new Request.Locate(key, batch.tenant())).thenApply(reply -> expect(Reply.Located.class, reply)),
+                    located -> {
+                        tenants.put(batch.tenant(), located.shards());
+                        send(batch, onReply);
+                    }, onReply);
+        } else if (batch.appends().size() == 1) {
+            send(known.shardOf(batch.stream()), batch.item(0)::guarded, onReply);
+        } else {
+            Object turn = new Object();
+            BatchParts.sendByShard(batch, known,
+                    (part, onPart) -> send(known.shardOf(part.stream()), part::guarded, reply -> {
+                        synchronized (turn) {
+                            onPart.accept(reply);
+                        }
+                    }), onReply);
+        }
+    }
+
+    private void send(int shard, Function<Guard, Request> guarded, Consumer<Reply> onReply) {
+        Integer known = histories.get(shard);
+        then(known == null ? historyNow(shard) : CompletableFuture.completedFuture(known),
+                history -> sender.accept(
+                        guarded.apply(history == Anchor.UNKNOWN ? Guard.NONE : new Guard(history, comparesMetadata)),
+                        onReply),
+                onReply);
+    }
+
+    /** Joins the same question, if that is under way. */
+    private CompletableFuture<Reply> ask(Request question) {
+        CompletableFuture<Reply> answer = new CompletableFuture<>();
+        CompletableFuture<Reply> earlier = underWay.putIfAbsent(question, answer);
+        if (earlier != null) {
+            return earlier;
+        }
+        sender.accept(question, reply -> {
+            underWay.remove(question, answer);
+            answer.complete(reply);
+        });
+        return answer;
+    }
+
+    private static <R extends Reply> R expect(Class<R> type, Reply reply) {
+        if (reply instanceof Reply.Failure failure) {
+            throw HawserException.of(failure);
+        }
+        return type.cast(reply);
+    }
+
+    private static <T> void then(CompletableFuture<T> answer, Consumer<T> next, Consumer<Reply> onFailure) {
+        var unused = answer.thenAccept(next).whenComplete((done, error) -> {
+            if (error != null) {
+                onFailure.accept(
+                        error instanceof CompletionException && error.getCause() instanceof HawserException refusal
+                                ? refusal.failure()
+                                : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, error.toString()));
+            }
+        });
+    }
+}

@@ -1,0 +1,15 @@
+# D16: imports and the Kafka sink went on past a recovery
+
+- **Found by.** A model tester, whose part was time and long-running work.
+- **How it showed.** An import exited with 0 and a hole, and its rerun left the stream as 1-10, 21-30, 11-20.
+- **Cause.** Nothing tied a write to the history in which the earlier ones were stored.
+- **Fix.** A write can name its shard's history, and the leader refuses it in any other. `HistoryGuard` does that for every importer, which also asks each shard again before it
+  ends. The sink's settings name the histories that its offsets allow for, since a sink cannot read back what it commits with an offset. It checks them at its start, and every 30
+  s.
+- **Rejected.** A read with the last token, which a credential that only writes cannot make, and which races with the next write. Expected versions, which other writers of the
+  stream would upset.
+- **Still open.** Nothing is guarded below level 5.
+- **Tests.** `ImporterTest.itNeitherGoesOnNorEndsWellAfterARecovery`, `ImportAndListTest.aGuardedAppendIsWrittenOnlyInItsHistory` and
+  `SinkIT.aRestoreStopsTheSinkUntilItsOffsetsHaveGoneBack`.
+- **Cost.** An import makes a call for each tenant and two for each shard. A recovery that lost nothing stops these writers too. A sink's task begins only once all its shards
+  answer, which is every shard if records choose their tenant.

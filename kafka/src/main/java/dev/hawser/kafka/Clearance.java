@@ -1,0 +1,133 @@
+package dev.hawser.kafka;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.ShardRange;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.HistoryGuard;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the sink write only while its shards have had no restore or recovery but those that its settings name. Any other may have lost
+ * records whose offsets are committed. The settings hold that name because Connect keeps nothing else for a sink across a restart.
+ */
+final class Clearance {
+    static final String ORIGINAL = "original";
+
+    private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** The answers to the call {@code access} for a credential that writes, reads and writes, or is an admin's. */
+    private static final List<Integer> WRITERS = List.of(1, 2, 3);
+
+    private final HawserClient client;
+    private final String tenant;
+    private final boolean anyTenant;
+    private final String accepted;
+    private HistoryGuard guard;
+    private boolean granted;
+    private @Nullable CompletableFuture<Void> check;
+    private long checkedAt;
+
+    /** @param anyTenant whether {@code tenant} has a placeholder, so that every shard counts */
+    Clearance(HawserClient client, String tenant, boolean anyTenant, String accepted) {
+        this.client = client;
+        this.tenant = tenant;
+        this.anyTenant = anyTenant;
+        this.accepted = accepted;
+        guard = new HistoryGuard(client, true);
+    }
+
+    /**
+     * The guard to write through, or null if not every shard has answered within the time. Once they have, it looks again now and
+     * then, without waiting, since a shard that gets no more records refuses none.
+     *
+     * @throws HawserException if asking again can help
+     */
+    @Nullable
+    HistoryGuard await(Duration most) throws InterruptedException {
+        if (check == null && (!granted || System.nanoTime() - checkedAt >= RECHECK_NANOS)) {
+            check = granted ? guard.confirm() : shards().thenCompose(guard::learn);
+        }
+        try {
+            if (check != null && (!granted || check.isDone())) {
+                check.get(most.toNanos(), TimeUnit.NANOSECONDS);
+                endCheck();
+                requireAccepted(name(guard.recovered()));
+                granted = true;
+            }
+            return guard;
+        } catch (TimeoutException notYet) {
+            return null;
+        } catch (ExecutionException e) {
+            endCheck();
+            if (!(e.getCause() instanceof HawserException refusal)) {
+                throw new ConnectException(e);
+            } else if (!isTemporary(refusal.failure())) {
+                throw BatchWriter.refusalOfAll(tenant, refusal.failure());
+            }
+            throw refusal;
+        }
+    }
+
+    private static boolean isTemporary(Reply.Failure refusal) {
+        return refusal.code().isPassing() || refusal.code() == ErrorCode.LOST_IN_RESTORE;
+    }
+
+    /** A shard is in another history. All are asked anew, so that the task can fail with the name of what they have now. */
+    void withdraw() {
+        guard = new HistoryGuard(client, true);
+        granted = false;
+        check = null;
+    }
+
+    private void endCheck() {
+        check = null;
+        checkedAt = System.nanoTime();
+    }
+
+    private CompletableFuture<List<Integer>> shards() {
+        return anyTenant
+                ? client.callAsync(0, "access", new byte[0]).thenAccept(Clearance::requireWriter)
+                        .thenCompose(writer -> client.routesAsync())
+                        .thenApply(routes -> IntStream.range(0, routes.shards().size()).boxed().toList())
+                : client.locateAsync(tenant).thenApply(ShardRange::shards);
+    }
+
+    /** Otherwise every tenant would be forbidden, and each record would be blamed for that. */
+    private static void requireWriter(byte[] access) {
+        if (!WRITERS.contains((int) access[0])) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.FORBIDDEN, "the credential may not write events"));
+        }
+    }
+
+    /** Connectors' settings have these names, so the form can never change. */
+    private static String name(SortedMap<Integer, Integer> recovered) {
+        return recovered.isEmpty()
+                ? ORIGINAL
+                : HexFormat.of()
+                        .toHexDigits(UUID.nameUUIDFromBytes(recovered.toString().getBytes(StandardCharsets.UTF_8))
+                                .getLeastSignificantBits());
+    }
+
+    private void requireAccepted(String name) {
+        if (!name.equals(accepted)) {
+            throw new ConnectException(
+                    "lost_in_restore: Hawser has been through a restore or a recovery, which may have lost"
+                            + " records whose offsets are committed. Unless this connector is new, stop it, and reset its offsets or"
+                            + " move them back to before the loss. Then set " + HawserSinkConnector.HISTORY + " to "
+                            + name);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.hawser.kafka;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigException;
+
+/**
+ * Finds those of Connect's own settings with which a connector would lose or change data. A connector sees none of its worker's
+ * settings, so where Connect's default is unsafe, it must have its own.
+ */
+final class UnsafeSettings {
+    private static final String BYTES = "org.apache.kafka.connect.converters.ByteArrayConverter";
+
+    private UnsafeSettings() {}
+
+    /** Each problem has its remedy. */
+    static List<String> ofSink(Map<String, String> settings) {
+        List<String> problems = new ArrayList<>();
+        if (!is(settings, "consumer.override.isolation.level", "read_committed")) {
+            problems.add(
+                    "Set consumer.override.isolation.level to read_committed, or the records of aborted transactions are stored");
+        }
+        if (is(settings, "consumer.override.enable.auto.commit", "true")) {
+            problems.add(
+                    "Remove consumer.override.enable.auto.commit, which commits the offsets of records that are not stored");
+        }
+        for (String converter : List.of("key.converter", "value.converter", "header.converter")) {
+            if (!has(settings, converter)) {
+                problems.add("Set " + converter + ", usually to " + BYTES
+                        + ", since the worker's default may change what is stored");
+            }
+        }
+        if (uses(settings, "header.converter", "SimpleHeader") || uses(settings, "header.converter", "Simple")
+                || uses(settings, "header.converter", "Json")) {
+            problems.add(
+                    "Set header.converter to " + BYTES + ", since this one changes headers that look like numbers");
+        }
+        if (uses(settings, "value.converter", "Json")) {
+            if (is(settings, "value.converter.schemas.enable", "false")
+                    || has(settings, "value.converter.schema.content")) {
+                problems.add("Set value.converter to " + BYTES
+                        + " for plain JSON, since JsonConverter rounds its decimals and overflows its integers");
+            } else if (!is(settings, "value.converter.replace.null.with.default", "false")) {
+                problems.add("Set value.converter to " + BYTES
+                        + " for plain JSON. If each value has a schema and a payload, set"
+                        + " value.converter.replace.null.with.default to false, or a null is stored as its field's default");
+            }
+        }
+        return problems;
+    }
+
+    static List<String> ofSource(Map<String, String> settings) {
+        List<String> problems = new ArrayList<>();
+        if (isTolerant(settings)) {
+            problems.add(
+                    "Remove errors.tolerance, with which Connect leaves out events that it cannot copy; to leave some out on"
+                            + " purpose, use " + HawserSourceConnector.TYPES + " or a Filter transformation");
+        }
+        if (is(settings, "producer.override.acks", "0") || is(settings, "producer.override.acks", "1")) {
+            problems.add("Remove producer.override.acks, with which a broker's crash loses events");
+        }
+        String inFlight = "producer.override.max.in.flight.requests.per.connection";
+        if (has(settings, inFlight) && !is(settings, inFlight, "1") && !requiresExactlyOnce(settings)
+                && !is(settings, "producer.override.enable.idempotence", "true")) {
+            problems.add(
+                    "Set producer.override.enable.idempotence to true, or " + inFlight + " lets events change places");
+        }
+        return problems;
+    }
+
+    /** For a task, whose connector may have been created before its settings were checked. */
+    static void refuse(List<String> problems) {
+        if (!problems.isEmpty()) {
+            throw new ConfigException(String.join(". ", problems));
+        }
+    }
+
+    static boolean isTolerant(Map<String, String> settings) {
+        return is(settings, "errors.tolerance", "all");
+    }
+
+    static boolean requiresExactlyOnce(Map<String, String> settings) {
+        return is(settings, "exactly.once.support", "required");
+    }
+
+    /** Connect also takes a class without its package, and without the word Converter. */
+    static boolean uses(Map<String, String> settings, String converter, String kind) {
+        return String.valueOf(settings.get(converter)).trim()
+                .matches("(org\\.apache\\.kafka\\..*\\.)?" + kind + "(Converter)?");
+    }
+
+    static boolean has(Map<String, String> settings, String name) {
+        String value = settings.get(name);
+        return value != null && !value.isBlank();
+    }
+
+    private static boolean is(Map<String, String> settings, String name, String value) {
+        return String.valueOf(settings.get(name)).trim().equalsIgnoreCase(value);
+    }
+}
