@@ -17,10 +17,15 @@ interface Waiting {
   reject: (error: unknown) => void;
 }
 
+/** Refusals that every try of the same request gets, whenever it arrives. */
+const FINAL = ['id_conflict', 'erased', 'bad_request', 'too_large'];
+
 /** Sends each stream's appends in the order of their calls, one request at a time. Those that wait share the next. */
 export class Appends {
   readonly #gatherer: Gatherer;
   readonly #queues = new Map<string, Waiting[]>();
+  /** By stream, the events of a request that ended as unknown. It may still be on its way, so no other may pass it. */
+  readonly #inDoubt = new Map<string, string[]>();
 
   constructor(cluster: Cluster) {
     this.#gatherer = new Gatherer(cluster);
@@ -38,6 +43,7 @@ export class Appends {
 
   async #drain(key: string, target: Target, queue: Waiting[]): Promise<void> {
     this.#queues.set(key, queue);
+    if (this.#inDoubt.has(key)) await this.#settleDoubt(key, target, queue);
     while (queue.length > 0) {
       const sent = queue.splice(0, sharing(queue));
       try {
@@ -46,28 +52,58 @@ export class Appends {
         if (sent.length > 1 && !isRetryable(error))
           queue.unshift(...sent.map((append) => ({ ...append, alone: true })));
         else for (const append of sent) append.reject(error);
-        if (isRetryable(error)) {
-          // It may be repeated, or may still commit, and must not land behind those that were called after it.
-          const message = `not sent, because an earlier append to this stream ended as ${error.code}`;
-          for (const append of queue.splice(0))
-            append.reject(new HawserError('unavailable', message, { cause: error }));
-        }
+        // A later append ends the chances of one that expects a version.
+        if (error instanceof OutcomeUnknownError && sent[0]?.expectedVersion === undefined)
+          this.#inDoubt.set(key, eventsOf(sent));
+        // It may be repeated, or may still commit, and must not land behind those that were called after it.
+        if (isRetryable(error)) holdBack(queue, error);
       }
     }
     this.#queues.delete(key);
   }
 
+  /** Sends those events again. Once they are stored, a late try is only a duplicate. Until then the queue's appends fail. */
+  async #settleDoubt(key: string, { tenant, stream }: Target, queue: Waiting[]): Promise<void> {
+    try {
+      await this.#gatherer.send(tenant, { stream, events: this.#inDoubt.get(key) ?? [], expectedVersion: undefined });
+    } catch (error) {
+      if (!(error instanceof HawserError && FINAL.includes(error.code))) {
+        const doubtful = new Set(this.#inDoubt.get(key));
+        for (const append of queue) {
+          if (append.events.some((event) => doubtful.has(event))) append.reject(asUnknown(error));
+        }
+        holdBack(queue, error);
+        return;
+      }
+    }
+    this.#inDoubt.delete(key);
+  }
+
   /** Its events are stored, perhaps by this client, so it needs no turn and can no longer fail definitely. */
   #askForResult(target: Target, append: Waiting): void {
     this.#send(target, [append]).then(append.resolve, (error: unknown) => {
-      append.reject(error instanceof OutcomeUnknownError ? error : new OutcomeUnknownError(error));
+      append.reject(asUnknown(error));
     });
   }
 
   #send({ tenant, stream }: Target, appends: Waiting[]): Promise<Appended> {
-    const events = appends.flatMap((append) => append.events);
+    const events = eventsOf(appends);
     return this.#gatherer.send(tenant, { stream, events, expectedVersion: appends[0]?.expectedVersion });
   }
+}
+
+const eventsOf = (appends: Waiting[]) => appends.flatMap((append) => append.events);
+
+const asUnknown = (error: unknown) => (error instanceof OutcomeUnknownError ? error : new OutcomeUnknownError(error));
+
+/** Fails all that wait. A refusal that will not pass, such as of the key, would be theirs too. */
+function holdBack(queue: Waiting[], cause: unknown): void {
+  const error = isRetryable(cause)
+    ? new HawserError('unavailable', `not sent, because an earlier append to this stream ended as ${cause.code}`, {
+        cause,
+      })
+    : cause;
+  for (const append of queue.splice(0)) append.reject(error);
 }
 
 /** How many appends from the head of a queue go in one request. */

@@ -63,7 +63,7 @@ const PAGE_MS = 5000;
 /** A stream that breaks sooner is opened again only after a pause. */
 const SHORTEST_STREAM_MS = 250;
 /** A node that cannot read a shard may be cut off. It is left for another, but not more often than this. */
-const LEAST_STAY_MS = 5000;
+const LEAST_STAY_MS = 900;
 
 /** The query parameters that a cursor keeps to. */
 export function boundsOf(filter: FeedFilter) {
@@ -84,6 +84,10 @@ function typesOf(filter: FeedFilter): string[] | undefined {
     if (!Array.isArray(types) || types.length === 0) throw badRequest(`${what} must name a type; leave it out for all`);
     return types.map((type) => text('a type', type));
   });
+}
+
+function after({ acceptLoss }: FeedPlace, cursor: string): FeedPlace {
+  return acceptLoss ? { cursor, acceptLoss } : { cursor };
 }
 
 /** The committed events of a stream, a tenant or all tenants. Each stream's come in order, with no repeat and no silent gap. */
@@ -117,11 +121,13 @@ export class Feed<E extends EventShape = EventShape> {
           ? this.#pages(place, options)
           : this.#stream(place, options)) {
           if (stopped()) return;
-          place = { cursor };
+          place = after(place, cursor);
           if (gaps?.length) yield { events, gaps, cursor };
           else if (events.length > 0) yield { events, cursor };
         }
       } catch (error) {
+        // A node accepts a loss only when a request begins.
+        if (!paging && options.acceptLoss && error instanceof HawserError && error.code === 'lost_in_restore') continue;
         if (!stopped()) await waitOut(error, options);
       }
     }
@@ -143,7 +149,7 @@ export class Feed<E extends EventShape = EventShape> {
   async *#pages(place: FeedPlace, { signal }: LoopOptions): AsyncGenerator<Batch<E>> {
     for (let more = true; more;) {
       const page = await this.#page(place, FULL_PAGE, signal);
-      [place, more] = [{ cursor: page.cursor }, page.more];
+      [place, more] = [after(place, page.cursor), page.more];
       yield page;
     }
   }

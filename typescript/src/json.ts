@@ -1,5 +1,6 @@
 /** Users' data to and from JSON, without the changes that JSON.stringify and JSON.parse make silently. */
 import { randomUUID } from 'node:crypto';
+import { isDate } from 'node:util/types';
 import { text } from './checks.js';
 import { badRequest, messageOf } from './errors.js';
 
@@ -52,6 +53,8 @@ function isPlain(value: unknown, depth: number): boolean {
 
 /** The text of a value that JSON.stringify would change, or undefined. `original` is the value before its `toJSON`. */
 function exactly(value: unknown, original: unknown, inArray: boolean): string | undefined {
+  // Some programs give every bigint a `toJSON`.
+  if (typeof original === 'bigint') return original.toString();
   switch (typeof value) {
     case 'string':
     case 'boolean':
@@ -68,7 +71,7 @@ function exactly(value: unknown, original: unknown, inArray: boolean): string | 
       return undefined;
     case 'object': {
       if (value instanceof RawJson) return value.json;
-      if (value === null && original instanceof Date) throw new TypeError('it holds an invalid Date');
+      if (value === null && isDate(original)) throw new TypeError('it holds an invalid Date');
       const kind = Object.prototype.toString.call(ArrayBuffer.isView(original) ? original : value);
       if (value === null || kind === '[object Object]' || kind === '[object Array]') return undefined;
       throw new TypeError(`it holds an ${kind}`);

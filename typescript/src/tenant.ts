@@ -173,7 +173,16 @@ export class Tenant<E extends EventShape = EventShape> {
     only(options, 'from', 'direction', 'token', 'skipExpired');
     const { skipExpired, ...range } = options;
     for (let place = range; ;) {
-      const { events, next, token, firstKept } = await this.read(stream, { ...place, limit: FULL_PAGE });
+      let page: Page<E>;
+      try {
+        page = await this.read(stream, { ...place, limit: FULL_PAGE });
+      } catch (error) {
+        if (!skipExpired || !(error instanceof ErasedError) || error.firstKept === undefined) throw error;
+        if (range.direction === 'backward') return;
+        place = { ...place, from: error.firstKept };
+        continue;
+      }
+      const { events, next, token, firstKept } = page;
       const stops = firstKept !== undefined && !skipExpired;
       if (!stops || range.direction === 'backward') yield* events;
       if (stops) throw new ErasedError(`the versions before ${String(firstKept)} have expired`, firstKept);

@@ -1,5 +1,5 @@
 import { count, guard, only, text } from './checks.js';
-import { HawserError } from './errors.js';
+import { HawserError, isRetryable } from './errors.js';
 import { decodePage, type EventShape, type StoredEvent } from './events.js';
 import { boundsOf, FILTERS, FULL_PAGE, termsOf, type FeedFilter, type Gap } from './feed.js';
 import { waitOut } from './loops.js';
@@ -20,7 +20,7 @@ export interface WorkOptions extends FeedFilter, LoopOptions {
   /** How long an event may wait for this worker before the others take over. The default is 4. */
   patienceSeconds?: number;
   /** Hears that the batch which was just handled was not saved, so that its events may come again. */
-  onFenced?: () => void;
+  onFenced?: () => unknown;
   /** Hears of removed events that the feed has passed over, before their batch is handled. */
   onGaps?: (gaps: Gap[]) => unknown;
 }
@@ -65,10 +65,10 @@ export async function work<E extends EventShape>(
   let ticket: string | undefined;
   // The handler never sees an empty batch, so it would take that batch's verdict for the one before.
   let awaitsVerdict = false;
-  const hear = ({ fenced }: { fenced: boolean }) => {
+  const hear = async ({ fenced }: { fenced: boolean }) => {
     const isLost = awaitsVerdict && fenced;
     awaitsVerdict = false;
-    if (isLost) options.onFenced?.();
+    if (isLost) await options.onFenced?.();
   };
 
   const post = (target: string, more?: Partial<Request>) =>
@@ -82,7 +82,7 @@ export async function work<E extends EventShape>(
   const leave = async () => {
     if (!ticket) return;
     const { body } = await post(`leave${query(scope)}`);
-    hear(JSON.parse(body as string) as { fenced: boolean });
+    await hear(JSON.parse(body as string) as { fenced: boolean });
   };
   const next = async () => {
     // Joining neither waits nor is cut short, because a worker without a ticket cannot leave.
@@ -106,7 +106,7 @@ export async function work<E extends EventShape>(
     while (!signal?.aborted) {
       const turn = await next();
       if (!turn) continue;
-      hear(turn);
+      await hear(turn);
       if (turn.trouble !== null) options.onTrouble?.(new HawserError('unavailable', turn.trouble));
       if (turn.gaps) await options.onGaps?.(turn.gaps);
       if (turn.events.length > 0) await handle(turn.events);
@@ -118,5 +118,8 @@ export async function work<E extends EventShape>(
     await leave().catch(() => undefined);
     throw error;
   }
-  await leave();
+  await leave().catch((error: unknown) => {
+    if (awaitsVerdict || !isRetryable(error)) throw error;
+    options.onTrouble?.(error);
+  });
 }

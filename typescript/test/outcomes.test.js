@@ -122,7 +122,7 @@ test('a call leaves a node that freezes, or that answers only its probes', async
   }
 });
 
-test('a follower resumes after the last whole message, and accepts a loss only at its start', async (t) => {
+test('a follower resumes after the last whole message, and goes on accepting a loss', async (t) => {
   const event = (id) => `{"tenant":"t","stream":"s","version":1,"id":"${id}","data":1}`;
   const { node, tenant } = await scripted(t, [
     ({ reply }) => reply(200, { events: [], cursor: 'c0', more: false }),
@@ -140,7 +140,7 @@ test('a follower resumes after the last whole message, and accepts a loss only a
   ]);
   assert.deepEqual(
     node.requests.map(({ url }) => url.replace(/.*\?|&limit.*/g, '')),
-    ['cursor=old&accept_loss=true', 'cursor=c0', 'cursor=c1'],
+    ['cursor=old&accept_loss=true', 'cursor=c0&accept_loss=true', 'cursor=c1&accept_loss=true'],
   );
 });
 
@@ -261,4 +261,53 @@ test('an older node takes appends one by one, and its 404 does not say that an e
   ]);
   assert.deepEqual(await Promise.all(['a', 'b'].map((stream) => tenant.append(stream, EVENT))), [SAVED, SAVED]);
   await assert.rejects(tenant.event('a', 'a'), { code: 'not_found' });
+});
+
+test('no later append is sent until one that ended as unknown is settled', async (t) => {
+  const full = refuses(503, 'disk_full');
+  const { node, tenant } = await scripted(t, [unclear['a 504'], full, full, full, saves]);
+  await assert.rejects(tenant.append('s', EVENT), OutcomeUnknownError);
+  await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), { code: 'unavailable' });
+  await assert.rejects(tenant.append('s', EVENT), OutcomeUnknownError);
+  await tenant.append('s', { id: 'c', data: 3 });
+  await tenant.append('s', { id: 'd', data: 4 });
+  assert.equal(node.requests.map(({ body }) => JSON.parse(body).events[0].id).join(''), 'aaaaacd');
+});
+
+test('a bigint keeps its digits though every bigint has a toJSON', async (t) => {
+  BigInt.prototype.toJSON = function () {
+    return Number(this);
+  };
+  t.after(() => delete BigInt.prototype.toJSON);
+  const { node, tenant } = await scripted(t, [saves]);
+  await tenant.append('s', { id: 'a', data: [9007199254740993n] });
+  assert.match(node.requests[0].body, /\[9007199254740993]/);
+});
+
+test('skipExpired goes on from the first version that is kept', async (t) => {
+  const { node, tenant } = await scripted(t, [
+    refuses(410, 'erased', { first_kept: 9 }),
+    ({ reply }) => reply(200, { events: [], next: null, head: 8, token: 't' }),
+  ]);
+  assert.ok((await tenant.events('s', { from: 2, skipExpired: true }).next()).done);
+  assert.match(node.requests[1].url, /from=9/);
+});
+
+test('a follower accepts a loss in every request, and in the middle of a stream', async (t) => {
+  const page =
+    (more) =>
+    ({ reply }) =>
+      reply(200, { events: [], cursor: 'c', more });
+  const lost = ({ reply }) => reply(200, 'event: problem\ndata: {"code":"lost_in_restore","detail":""}\n\n');
+  const { node, tenant } = await scripted(t, [page(true), page(false), lost, refuses(403, 'forbidden')]);
+  await assert.rejects(tenant.feed().follow({ acceptLoss: true }).next(), { code: 'forbidden' });
+  for (const { url } of node.requests) assert.match(url, /accept_loss=true/);
+});
+
+test('an idle worker ends without an error though it cannot leave', async (t) => {
+  const stop = new AbortController();
+  const idle = ({ reply }) => reply(200, { events: [], ticket: 't', fenced: false, trouble: null });
+  const { node, tenant } = await scripted(t, [idle, refuses(503, 'disk_full')]);
+  await tenant.work('g', assert.fail, { signal: stop.signal, onTrouble: () => stop.abort() });
+  assert.match(node.requests.at(-1).url, /leave/);
 });

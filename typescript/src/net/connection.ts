@@ -8,6 +8,11 @@ import type { Request } from './request.js';
 const IDLE_MS = 50_000;
 /** An event stream is never silent for more than 15 s. */
 const SILENT_BODY_MS = 20_000;
+/** Node.js gives up on one of a name's addresses after so long, and never returns to it. Its default is too short for a distant node. */
+const DISTANT_ADDRESS_MS = 1000;
+
+/** The names at which no address has answered in the default time. The others leave a dead address sooner. */
+const distant = new Set<string>();
 
 export interface Trust {
   readonly access: Access;
@@ -56,6 +61,7 @@ export class Connection {
     const socket = connect({
       host: hostname,
       port: Number(port || 443),
+      ...(distant.has(hostname) && { autoSelectFamilyAttemptTimeout: DISTANT_ADDRESS_MS }),
       servername: isIP(hostname) ? '' : hostname,
       secureContext: this.#trust.access.tls,
       // Whatever NODE_TLS_REJECT_UNAUTHORIZED says.
@@ -68,6 +74,11 @@ export class Connection {
       },
     });
     const fail = (error: Error) => {
+      if (
+        error instanceof AggregateError &&
+        error.errors.some((each: NodeJS.ErrnoException) => each.code === 'ETIMEDOUT')
+      )
+        distant.add(hostname);
       const refused = socket.authorizationError as unknown;
       done(refused ? new UntrustedError(`its certificate is not trusted: ${error.message}`) : error, null);
     };

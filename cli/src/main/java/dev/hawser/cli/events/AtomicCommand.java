@@ -1,7 +1,9 @@
 package dev.hawser.cli.events;
 
 import dev.hawser.api.Reply;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.node.http.SeveralAppends;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,8 +16,13 @@ public final class AtomicCommand extends TenantCallCommand {
     void call(HawserClient client) throws IOException {
         terminal().progress("reading the appends from standard input");
         SeveralAppends body = SeveralAppends.read(terminal().in());
-        Reply.Atomic done = client.appendAtomic(tenant, body.appends());
-        wrote("the events are stored; a repeat with the same event ids writes nothing more");
+        Reply.Atomic done;
+        try {
+            done = client.appendAtomic(tenant, body.appends());
+        } catch (OutcomeUnknownException e) {
+            throw CliException.unknown(e.getMessage() + "; repeat the command with " + body.idsOfARepeat());
+        }
+        wrote("the events are stored; a repeat with " + body.idsOfARepeat() + " writes nothing more");
         terminal().println(json()
                 ? new String(body.toJson(done), StandardCharsets.UTF_8)
                 : (done.duplicate() ? "already there as versions " : "versions ")

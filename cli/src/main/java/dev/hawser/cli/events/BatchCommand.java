@@ -6,6 +6,7 @@ import dev.hawser.api.StreamAppend;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.OutcomeUnknownException;
 import dev.hawser.node.http.SeveralAppends;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,8 +22,13 @@ public final class BatchCommand extends TenantCallCommand {
         terminal().progress("reading the appends from standard input");
         SeveralAppends body = SeveralAppends.read(terminal().in());
         List<StreamAppend> appends = body.appends();
-        Reply.Batch reply = client.appendBatch(tenant, appends);
-        wrote("the batch was sent; a repeat with the same event ids writes none of them twice");
+        Reply.Batch reply;
+        try {
+            reply = client.appendBatch(tenant, appends);
+        } catch (OutcomeUnknownException e) {
+            throw CliException.unknown(e.getMessage() + "; repeat the command with " + body.idsOfARepeat());
+        }
+        wrote("the batch was sent; a repeat with " + body.idsOfARepeat() + " writes none of them twice");
         terminal().println(json()
                 ? new String(body.toJson(reply), StandardCharsets.UTF_8)
                 : IntStream.range(0, appends.size()).mapToObj(
@@ -32,7 +38,7 @@ public final class BatchCommand extends TenantCallCommand {
                 .map(result -> ((Reply.Failure) result).code()).toList();
         String summary = failures.size() + " of " + appends.size() + " appends did not succeed";
         if (failures.contains(ErrorCode.OUTCOME_UNKNOWN)) {
-            throw CliException.unknown(summary + " for certain; repeat the command with the same event ids");
+            throw CliException.unknown(summary + " for certain; repeat the command with " + body.idsOfARepeat());
         } else if (!failures.isEmpty()) {
             throw CliException.failed(summary);
         }

@@ -7,8 +7,12 @@ import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +66,20 @@ class EventCommandsTest {
                 "'conflicts':[{'stream':'x','current_version':0},{'stream':'y','current_version':0}]");
         assertHas(run(0, body.formatted(0), "atomic t"), "versions 1 0, token");
         assertHas(run(0, body.formatted(0), "atomic t --json"), "'versions':[1,0]", "'duplicate':true");
+    }
+
+    @Test
+    void aCommandThatCannotPrintNamesTheIdsThatItMade() throws IOException {
+        for (String command : List.of("atomic", "batch")) {
+            String body = "{\"appends\": [{\"stream\": \"" + command + "\", \"events\": [{\"data\": 1}]}]}";
+            ByteArrayOutputStream said = new ByteArrayOutputStream();
+            try (OutputStream full = new FileOutputStream("/dev/full")) {
+                assertEquals(3, cluster.run(new ByteArrayInputStream(body.getBytes(StandardCharsets.UTF_8)), full, said,
+                        command + " t"));
+            }
+            String id = run(0, "", "read t " + command + " --json").replaceFirst("(?s).*'id':'([^']+)'.*", "$1");
+            assertHas(said.toString(StandardCharsets.UTF_8), id);
+        }
     }
 
     @Test

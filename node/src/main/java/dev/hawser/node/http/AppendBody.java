@@ -13,8 +13,9 @@ import java.util.List;
  *
  * @param stream empty if the path names it
  * @param firstIdIsNew whether this node made the first event's id
+ * @param madeIds all the ids that it made, in order
  */
-record AppendBody(String stream, long expectedVersion, List<Event> events, boolean firstIdIsNew) {
+record AppendBody(String stream, long expectedVersion, List<Event> events, boolean firstIdIsNew, List<String> madeIds) {
     private record Read(Event event, boolean idIsNew) {}
 
     private static final List<String> FIELDS = List.of("expected_version", "events");
@@ -69,7 +70,8 @@ record AppendBody(String stream, long expectedVersion, List<Event> events, boole
             throw body.refuse("the body needs events, an array");
         }
         return new AppendBody(stream, expected, events.stream().map(Read::event).toList(),
-                !events.isEmpty() && events.getFirst().idIsNew);
+                !events.isEmpty() && events.getFirst().idIsNew,
+                events.stream().filter(Read::idIsNew).map(read -> read.event.id()).toList());
     }
 
     private static Read event(BodyReader body) throws IOException {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,7 +29,9 @@ public final class EventJson {
 
     /** What becomes of a tab or a line break between a payload's tokens. */
     public enum Breaks {
-        KEPT, SPACES,
+        KEPT,
+        /** For JSON Lines. The exact text of a payload that this changes goes beside it, as a string. */
+        SPACES,
         /** For server-sent events: a line break starts a new data line, so none can start another field. */
         DATA_LINES;
 
@@ -227,9 +230,13 @@ public final class EventJson {
 
     private void payload(String field, byte[] bytes, boolean isJson, Breaks breaks) throws IOException {
         if (isJson) {
+            byte[] shown = breaks.applyTo(bytes);
+            if (breaks == Breaks.SPACES && !Arrays.equals(shown, bytes)) {
+                json.writeStringField(field + "_text", new String(bytes, StandardCharsets.UTF_8));
+            }
             json.writeFieldName(field);
             json.writeRawValue("");
-            raw(breaks.applyTo(bytes));
+            raw(shown);
         } else {
             int length = 4 * Math.ceilDiv(bytes.length, 3);
             if (base64.length < length) {

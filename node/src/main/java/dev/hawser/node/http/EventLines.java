@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.client.Importer;
+import dev.hawser.client.text.JsonText;
 import dev.hawser.client.text.NotText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The lines of a file to import, for HTTP and the command. Parsing costs more than storing, so cores share it. */
 public final class EventLines {
-    private static final List<String> FIELDS = Stream.concat(Stream.of("tenant", "stream"), EventFields.NAMES.stream())
-            .toList();
+    private static final List<String> FIELDS = Stream
+            .of(List.of("tenant", "stream"), EventFields.NAMES, List.of("data_text", "metadata_text"))
+            .flatMap(List::stream).toList();
     private static final int BATCH_BYTES = 64 << 10;
     /** Bounds how many short lines a batch has, since a bad one costs far more than its bytes. */
     private static final int LINE_OVERHEAD_BYTES = 256;
@@ -141,6 +143,8 @@ public final class EventLines {
     private Line read(long number, BodyReader body) throws IOException {
         String tenant = null;
         String stream = null;
+        String dataText = null;
+        String metadataText = null;
         EventFields event = new EventFields();
         BodyReader.Fields fields = body.object("the line", known);
         for (String field = fields.next(); field != null; field = fields.next()) {
@@ -149,6 +153,8 @@ public final class EventLines {
                 case "stream" -> stream = body.stringOrNumber(field);
                 case "id" -> event.id = body.stringOrNumber(field);
                 case "type", "data", "data_base64", "metadata", "occurred_at" -> event.read(field, body);
+                case "data_text" -> dataText = body.string(field);
+                case "metadata_text" -> metadataText = body.string(field);
                 default -> body.rawValue();
             }
         }
@@ -158,10 +164,28 @@ public final class EventLines {
         if (event.id == null) {
             throw Problem.badRequest("the line needs an id, by which a second run knows that it is stored");
         }
-        Event whole = event.toEvent(body);
+        Event shown = event.toEvent(body);
+        Event whole = new Event(shown.id(), shown.type(), exactly("data", shown.data(), dataText), shown.json(),
+                exactly("metadata", shown.metadata(), ignored.contains("metadata") ? null : metadataText),
+                shown.occurredAt());
         return stream.startsWith(Limits.POSITION_PREFIX) && !whole.json()
                 ? new PositionSave(number)
                 : new Good(number, tenant, stream, whole);
+    }
+
+    /** A line cannot hold JSON's line breaks, so an export gives such a value twice. An edit of only one of them is refused. */
+    private static byte[] exactly(String field, byte[] shown, @Nullable String text) {
+        if (text == null) {
+            return shown;
+        }
+        byte[] exact = text.getBytes(StandardCharsets.UTF_8);
+        if (JsonText.problem(exact) != null
+                || !Event.json("", "", new String(exact, StandardCharsets.UTF_8))
+                        .repeats(Event.json("", "", new String(shown, StandardCharsets.UTF_8)))) {
+            throw Problem.badRequest(
+                    field + "_text differs from " + field + " in more than white space; remove it to store " + field);
+        }
+        return exact;
     }
 
     /** Names the cause where the whole file is in another shape. */

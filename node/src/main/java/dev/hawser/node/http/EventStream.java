@@ -39,6 +39,8 @@ final class EventStream implements Response.Chunks {
     /** A page has room for so many of its cursors' worth of events, since it carries that twice. */
     private static final int CURSORS_A_PAGE = 8;
     private static final Duration PROOF_WAIT = Duration.ofSeconds(1);
+    /** A reader leaves a node that is cut off only once it is told, so a long wait looks for trouble this often. */
+    private static final Duration TROUBLE_LOOK = Duration.ofSeconds(1);
 
     private final Follower follower;
     private final FeedLease lease;
@@ -58,6 +60,7 @@ final class EventStream implements Response.Chunks {
     private boolean ended;
     /** No page since the last event, or since the start, has said that there is no more. The proof that there is none may come with no event. */
     private boolean saidMore;
+    private boolean saidTrouble;
 
     /** @param keyCheck is refused once the reader's key can no longer be honoured for a tenant */
     EventStream(Follower follower, FeedLease lease, FeedScope scope, int width, int pageEvents,
@@ -139,9 +142,18 @@ final class EventStream implements Response.Chunks {
 
     private CompletableFuture<List<ByteBuffer>> nextBatch() {
         lease.sent();
-        return follower.nextAsync(saidMore ? PROOF_WAIT : heartbeat).thenComposeAsync(batch -> {
+        return nextBatch(saidMore ? PROOF_WAIT : heartbeat);
+    }
+
+    private CompletableFuture<List<ByteBuffer>> nextBatch(Duration left) {
+        Duration wait = saidTrouble || left.compareTo(TROUBLE_LOOK) < 0 ? left : TROUBLE_LOOK;
+        return follower.nextAsync(wait).thenComposeAsync(batch -> {
+            saidTrouble = follower.trouble() != null;
+            if (batch.isEmpty() && !saidTrouble && !wait.equals(left)) {
+                return nextBatch(left.minus(wait));
+            }
             lease.handedOver(batch.events());
-            List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
+            List<ByteBuffer> remark = saidTrouble ? text(": retrying a shard\n\n") : List.of();
             if (batch.isEmpty() && (!saidMore || batch.more())) {
                 return CompletableFuture.completedFuture(remark.isEmpty() ? text(": idle\n\n") : remark);
             }

@@ -42,6 +42,14 @@ public final class SeveralAppends {
         return items.stream().map(AppendBody::toAppend).toList();
     }
 
+    /** The ids with which to repeat the command that read this body. It names those that were made here. */
+    public String idsOfARepeat() {
+        List<String> made = items.stream().flatMap(item -> item.madeIds().stream()).toList();
+        return made.isEmpty()
+                ? "the same event ids"
+                : "the same event ids (the events that had none got, in order, " + String.join(" ", made) + ")";
+    }
+
     /** Whether every append begins with an id that was made here, so that no earlier request can have written it. */
     boolean areAllNew() {
         return items.stream().allMatch(item -> item.firstIdIsNew() || item.events().isEmpty());

@@ -12,6 +12,7 @@ import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
@@ -22,6 +23,7 @@ import dev.hawser.directory.records.Access;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,18 @@ class ImportAndListTest {
         JsonNode event = cluster.get(1, key, "/v1/tenants/bare/streams/s0/events").json().get("events").get(0);
         assertEquals("", event.get("type").asText());
         assertFalse(event.has("metadata"));
+    }
+
+    @Test
+    void aPrintedLineImportsWithItsLineBreaks() {
+        String key = cluster.tenant("exact", 1);
+        Event event = Event.json("e", "T", "{\r\n\t\"total\": 12.50\n}").withMetadata("{\n}")
+                .withOccurredAt(Instant.EPOCH);
+        String line = EventJson.line(new StoredEvent("exact", "s", 1, 1, 0, event));
+        String path = "/v1/import?ignore=version,time";
+        assertEquals(400, cluster.post(1, key, path, line.replace("\"total\": 12.50", "\"total\": 0")).status());
+        assertEquals(200, cluster.post(1, key, path, line).status());
+        assertEquals(event, cluster.nodes.admin().event("exact", "s", "e").orElseThrow().event());
     }
 
     @Test
