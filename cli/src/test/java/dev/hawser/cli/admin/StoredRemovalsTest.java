@@ -43,9 +43,7 @@ class StoredRemovalsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itReadsAndPurgesAgain(boolean upgraded) throws Exception {
-        cluster.start(1, 2, 3);
-        cluster.awaitAtRest();
-        cluster.ok("archive set " + archive);
+        StoredFormat4Test.startWithMovedArchive(cluster, archive, 1, 2, 3);
         if (upgraded) {
             cluster.ok("cluster upgrade");
         }

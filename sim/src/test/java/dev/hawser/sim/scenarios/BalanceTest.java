@@ -89,15 +89,16 @@ class BalanceTest {
     /** Its vote is needed, so it cannot resign until its backlog has reached the others. */
     @Test
     void withTwoOtherMembersDownItsCallersWaitForItsWholeBacklog() {
-        play((s, load) -> {
+        KnownBug.shows("is over 2000", () -> Stage.play(12, SHAPE, s -> {
+            WideLoad load = new WideLoad(s);
             s.d.kill();
             s.e.kill();
             load.run(2);
             s.a.choke(2 * TRICKLE);
             long slowest = load.run(3);
             s.a.choke(0);
-            KnownBug.shows("is over 2000", () -> assertAtMost(2000, slowest));
-        });
+            assertAtMost(2000, slowest);
+        }));
     }
 
     @ParameterizedTest
