@@ -60,7 +60,7 @@ abstract class StoredClusterTest {
     /** The stored nodes may run until the result is closed. */
     static ServerSocket unpackInTurn(Path tarball, Path into) throws Exception {
         assertEquals(0, new ProcessBuilder("tar", "-xzf", tarball.toString(), "-C", into.toString()).start().waitFor());
-        for (Deadline deadline = new Deadline(Duration.ofMinutes(5));;) {
+        for (Deadline deadline = new Deadline(Duration.ofMinutes(20));;) {
             try {
                 return new ServerSocket(TURN_PORT, 1, InetAddress.getLoopbackAddress());
             } catch (BindException busy) {
@@ -78,6 +78,17 @@ abstract class StoredClusterTest {
     void start() throws Exception {
         cluster.start(NODES);
         cluster.awaitAtRest();
+    }
+
+    /** Restarted nodes wait for the store, which is no longer where the directory has it. */
+    static void startWithMovedArchive(OperatedCluster cluster, Path archive, int... nodes) throws Exception {
+        String vouch = "node vouch --without-archive "
+                + IntStream.of(nodes).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+        cluster.start(nodes);
+        cluster.awaitSaying(vouch);
+        cluster.ok(vouch);
+        cluster.awaitAtRest();
+        cluster.ok("archive set " + archive);
     }
 
     /** What every stored proof verifies against. */

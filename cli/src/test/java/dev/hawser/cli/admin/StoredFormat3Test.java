@@ -18,8 +18,7 @@ class StoredFormat3Test extends StoredClusterTest {
     /** The archive is not where the directory has it, so it is moved as the manual says. */
     @Override
     void start() throws Exception {
-        super.start();
-        cluster.ok("archive set " + archive());
+        startWithMovedArchive(cluster, archive(), NODES);
     }
 
     /** This release's last {@code ca.pem} knows of the retirements, and so refuses the proofs from before them. */

@@ -41,9 +41,7 @@ class StoredRecoveryTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itKeepsItsRecoveryWhenTheLostDiskTurnsUp(boolean upgraded) throws Exception {
-        cluster.start(1, 2, 3);
-        cluster.awaitAtRest();
-        cluster.ok("archive set " + cluster.dir.resolve("archive"));
+        StoredClusterTest.startWithMovedArchive(cluster, cluster.dir.resolve("archive"), 1, 2, 3);
         if (upgraded) {
             cluster.ok("cluster upgrade");
         }

@@ -43,7 +43,7 @@ class StoredRemovalsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itReadsAndPurgesAgain(boolean upgraded) throws Exception {
-        StoredFormat4Test.startWithMovedArchive(cluster, archive, 1, 2, 3);
+        StoredClusterTest.startWithMovedArchive(cluster, archive, 1, 2, 3);
         if (upgraded) {
             cluster.ok("cluster upgrade");
         }
