@@ -33,7 +33,7 @@ With every data folder put back, the members agree, and only the archive knows b
 
 - **"The store lists a later certificate"** was rejected as the test. The longer side of an earlier release's fork would stop that shard after every power cut.
   The search follows `previous` links from the replica's own newest certificate instead, which the other side of an old fork does not have.
-- **Waiting for the store** was rejected, since a power cut that also takes the store would then need an operator. A node goes on after 5 s with no answer.
+- **Waiting for the store** was rejected, since a power cut that also takes the store would then need an operator. A node went on after 5 s with no answer, until [that lost events](bugs/d8-silent-store-is-an-all-clear.md).
 - That would let a put-back during an outage serve before any record exists. So a node counts its starts in its bundle and its data folder, and a folder with fewer keeps waiting.
   Whole bundles that are put back during an outage, or a copy from the same run, still cannot be told from a power cut. The leader raises an alarm once the store is back.
 

@@ -1,0 +1,12 @@
+# D8: a silent store let old disks go on
+
+- **Found by.** Model testers, whose parts were the known issues and erasure.
+- **How it showed.** Whole bundles were put back while the archive was unmounted, or from before a change of authority. Versions were acknowledged twice, purged events were served, and held events expired.
+- **Cause.** After 5 s with no answer, `OutdatedLogs` let a restarted replica stand. `Sequels` dropped what the old directory could not verify, and read only 32 objects, which an old fork or junk could fill.
+- **Fix.** A restarted replica stands only on the store's answer, or after `node vouch --without-archive`, which `status` names. An empty store is no answer, and an answer lasts a minute.
+  `StoreGate` follows the archived directory to later keys. The search has no limit on what it reads, and crosses a lost certificate by the bases' links.
+- **Tests.** `PutBackTest`, `ArchivedLossTest.aPowerCutThatTakesTheStoreWaitsForItOrForAnOperator`; planted as `silent-store-is-an-all-clear`, `empty-store-is-an-all-clear` and `later-authority-is-not-followed`.
+- **Cost.** A power cut that also takes the store keeps the cluster down until the store or an operator is back. An object of unknown signers makes a node replay the archived directory, at most once a second while it searches.
+- **What went wrong, and what is left.** The first version required the store to have the newest base, which stopped a restart in the middle of a move. A model tester found that a node which served no shard refused the
+  override, which only the simulator had run, and that members rebuilt from their first bundles passed for founders. Both are mended. By reading, a lost object of the directory still hides the later ones from a restart,
+  and disks from before `archive set` know of no store to ask.
