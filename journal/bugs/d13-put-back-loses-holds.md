@@ -8,4 +8,5 @@
 - **Rejected.** Taking all archived orders: moves would name nodes that lack the copies, and a put-back could not undo a mistaken order.
 - **Tests.** `PutBackKeysTest.theArchivesHoldsAndRevocationsAreKept`.
 - **Left.** Before the command, nodes outside the directory still serve a shard that the archive has nothing newer of. The profile's own key is not revoked, and the command says so.
-  Freezes are not kept. The list rests on one node's word, which can thus get other keys revoked.
+  If the archive has moved since the copies, only the old place is read, and later protections are lost in silence, as a model tester showed.
+  A move would have to leave its order in the old place, for the command to follow. Freezes and deletions are not kept. The list rests on one node's word, which can thus get other keys revoked.
