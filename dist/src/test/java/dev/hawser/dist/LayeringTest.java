@@ -41,7 +41,7 @@ class LayeringTest {
             Map.entry("peer", "wire api pools protocol"),
             Map.entry("consensus", "wire api protocol peer"),
             Map.entry("storage", "files wire api protocol"),
-            Map.entry("archive", "wire api protocol"),
+            Map.entry("archive", "wire api protocol peer directory"),
             Map.entry("stores", "files protocol archive"),
             Map.entry("directory", "wire api protocol peer"),
             Map.entry("engine", "wire api pools protocol peer consensus storage archive directory"),
