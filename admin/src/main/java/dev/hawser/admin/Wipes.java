@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 public final class Wipes {
     public static final String WIPE = "wipe";
     public static final String GONE_THROUGH = "gone-through";
+    public static final String GONE_FROM_STORE = "gone-from-store";
     public static final String DROP_CACHES = "drop-caches";
     private static final Duration POLL = Duration.ofMillis(500);
     /** A node may be restarting. */
@@ -91,6 +92,12 @@ public final class Wipes {
         shards.forEach(shard -> least.put(shard,
                 answers.given().values().stream().mapToLong(each -> each.getOrDefault(shard, 0L)).min().orElse(0)));
         return new Gone(least, answers.failed().keySet());
+    }
+
+    /** How far a shard's members find a finished purge of their own log in the store. */
+    public Answers<Long> goneFromStore(int shard, List<Integer> members) {
+        return admin.callEach(members, GONE_FROM_STORE, Shards.write(shard, new WireWriter()).toBytes(),
+                bytes -> WireReader.leading(bytes, WireReader::number)).join();
     }
 
     private List<Integer> nodes() {

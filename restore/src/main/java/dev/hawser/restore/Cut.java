@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param forks the other histories that were passed over, and why
  * @param hasNamesake whether no recovery tells one of those from this one, so that no cursor can either
  * @param listing what the era's catalog named
+ * @param isEmptied whether it keeps nothing, since nothing from the shard's last purge on verifies
  */
 public record Cut(int shard, LogPosition end, @Nullable Certified certified, @Nullable String damage,
-        boolean signersRetired, List<String> forks, boolean hasNamesake, Listing listing) {
+        boolean signersRetired, List<String> forks, boolean hasNamesake, Listing listing, boolean isEmptied) {
     public record Certified(ArchiveCertificate certificate, Base base) {}
 
     public Base.Totals totals() {

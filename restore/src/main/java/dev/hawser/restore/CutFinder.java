@@ -3,8 +3,8 @@ package dev.hawser.restore;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.Fetch;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -100,6 +100,7 @@ public final class CutFinder {
         private final ShardCertificates certificates;
         private final int shard;
         private final Listing listing;
+        private final @Nullable LastPurge purge;
         private final List<String> forks = new ArrayList<>();
         /** Bases that were sound themselves, and rest on one that is not. */
         private final Set<Hash> undermined = new HashSet<>();
@@ -112,6 +113,8 @@ public final class CutFinder {
         Search(ShardCertificates certificates) {
             this.certificates = certificates;
             shard = certificates.shard;
+            // A running cluster may purge meanwhile, and it names its own history.
+            purge = choice.live() == null ? Fetch.patiently(certificates.purges()::find).orElse(null) : null;
             listing = Listing.of(archived.catalog(), shard);
         }
 
@@ -160,15 +163,17 @@ public final class CutFinder {
 
         private Cut cut(LogPosition end, Cut.@Nullable Certified certified, boolean signersRetired) {
             String problem = damagedThrough > end.index() ? damage : damagedRecovery;
-            if (problem != null && end.index() == 0
-                    && Fetch.patiently(() -> PurgeMarks.begunThrough(certificates.objects)) > 0) {
+            boolean isEmptied = problem != null && end.index() == 0
+                    && Fetch.patiently(certificates.purges()::mayHaveReached) > 0;
+            if (isEmptied) {
                 problem += "; no cut before its last purge can be restored, so a cut here keeps nothing of the shard";
             }
             if (floorIsGone || end.index() < certificates.floor()) {
                 problem = "it was restored through entry " + certificates.floor()
                         + ", and the archive no longer proves that much" + (problem == null ? "" : ": " + problem);
             }
-            return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), hasNamesake, listing);
+            return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), hasNamesake, listing,
+                    isEmptied);
         }
 
         /** Null for one that a running cluster has added since the directory was read. */
@@ -180,6 +185,9 @@ public final class CutFinder {
             if (base.end().index() > floor && archived.catalog().era() != 0
                     && !directory.opensEra(shard, certificates.positionAt(base, floor + 1))) {
                 throw StoreException.wrong(name, "it is of another restore");
+            }
+            if (purge != null && purge.isAfter(base)) {
+                throw StoreException.wrong(name, "it is from before the shard's last purge");
             }
             long needed = ShardCertificates.control(base).directoryVersion();
             if (needed > directory.version()) {

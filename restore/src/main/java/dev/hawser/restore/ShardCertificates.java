@@ -6,6 +6,7 @@ import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -65,6 +66,10 @@ final class ShardCertificates {
         return Recoveries.read(gate, era, shard, proven,
                 record -> gate.isInForce(record) && proofs.check(record) == null
                         && record.authority() >= known.authorityFloor());
+    }
+
+    LastPurge.Search purges() {
+        return new LastPurge.Search(objects, gate, directory.eras());
     }
 
     boolean isInForce(ArchiveCertificate certificate) {

@@ -11,7 +11,6 @@ import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -28,18 +27,20 @@ public final class PurgeMarks {
 
     private PurgeMarks() {}
 
-    /** Objects of the volumes through this entry may have been deleted on purpose. */
-    public static long begunThrough(ShardObjects objects) {
-        return greatest(objects, BEGUN);
+    /** The base that a mark names, and how far it says that is swept. */
+    public record Mark(long through, Hash base) {}
+
+    /** The newest first. */
+    public static Stream<Mark> begun(ShardObjects objects) {
+        return marks(objects, BEGUN);
     }
 
-    /** What the removals through this entry cover has left that very place. A copy of the archive has the marks, but perhaps the originals too. */
-    public static long goneThrough(ShardObjects objects, ArchiveLocation place, long atMost) {
-        return marks(objects, goneFrom(place)).map(PurgeMarks::through).filter(through -> through <= atMost).findFirst()
-                .orElse(0L);
+    /** The same for those that have ended in that very place. A copy of the archive has the marks, but perhaps the originals too. */
+    public static Stream<Mark> gone(ShardObjects objects, ArchiveLocation place) {
+        return marks(objects, goneFrom(place));
     }
 
-    /** Says so of the removals that a base has been swept for. */
+    /** Says that the removals which a base has been swept for have left the nodes and that place. */
     public static void markGone(ShardObjects objects, ArchiveLocation place, Base base) {
         put(objects, name(goneFrom(place), base), List.of());
     }
@@ -49,32 +50,16 @@ public final class PurgeMarks {
                 .toHexDigits(Sha256.of(new WireWriter().string(place.url()).string(place.endpoint())).a()) + "/";
     }
 
-    /** The base that the newest purge names, which proves what it has taken. Nothing says that it is certified. */
-    public static Optional<Hash> newestBase(ShardObjects objects) {
-        return newest(objects, BEGUN).map(name -> Hash.read(new WireReader(HexFormat.of().parseHex(name.group(2)))));
-    }
-
-    private static long greatest(ShardObjects objects, String kind) {
-        return newest(objects, kind).map(PurgeMarks::through).orElse(0L);
-    }
-
-    private static long through(Matcher name) {
-        return WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1));
-    }
-
-    private static Optional<Matcher> newest(ShardObjects objects, String kind) {
-        return marks(objects, kind).findFirst();
-    }
-
-    private static Stream<Matcher> marks(ShardObjects objects, String kind) {
+    private static Stream<Mark> marks(ShardObjects objects, String kind) {
         return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + kind, "")
-                .map(item -> NAME.matcher(item.name()))
-                .filter(Matcher::matches);
+                .map(item -> NAME.matcher(item.name())).filter(Matcher::matches)
+                .map(name -> new Mark(WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1)),
+                        Hash.parse(name.group(2))));
     }
 
     /** An edition that it wrote after the later purge had been there would hold events that the other has deleted. */
-    public static void requireNotOvertaken(ShardObjects objects, long through) {
-        if (begunThrough(objects) > through) {
+    public static void requireNotOvertaken(ShardObjects objects, long through, Set<Mark> begunBefore) {
+        if (begun(objects).takeWhile(mark -> mark.through > through).anyMatch(mark -> !begunBefore.contains(mark))) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "by " + ShardObjects.purgedFolder(objects.shard())
                     + BEGUN + ", a purge of later removals has overtaken this one; run it again");
         }

@@ -4,10 +4,12 @@ import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedRemovals;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
@@ -63,14 +65,14 @@ public final class ShardPurge {
     private final Shredder shredder;
     private final Map<String, List<Shredder.Copy>> listed;
     /** A purge that had begun by then has not overtaken this one. If it reaches further, it is of another history. */
-    private final long begunBefore;
+    private final Set<PurgeMarks.Mark> begunBefore;
 
     /** Lists the shard's objects. Nothing that a leader uploads later is deleted as abandoned. */
     public ShardPurge(ShardObjects objects, Shredder shredder) {
         this.objects = objects;
         this.shredder = shredder;
         listed = list();
-        begunBefore = PurgeMarks.begunThrough(objects);
+        begunBefore = PurgeMarks.begun(objects).collect(Collectors.toSet());
     }
 
     private Map<String, List<Shredder.Copy>> list() {
@@ -89,7 +91,7 @@ public final class ShardPurge {
                     "the archive shows no volume from after the purge began");
         }
         Runnable requireNotOvertaken = () -> PurgeMarks.requireNotOvertaken(objects,
-                Math.max(begunBefore, newest.sweptThrough()));
+                newest.sweptThrough(), begunBefore);
         requireNotOvertaken.run();
         Map<String, List<Shredder.Copy>> copies = list();
         PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
@@ -140,6 +142,20 @@ public final class ShardPurge {
             PurgeMarks.finish(objects, swept, settled.stream().filter(name -> !left.contains(name)).toList());
         }
         return new Outcome(rewritten.size(), deleted.size(), null, damage);
+    }
+
+    /** The removals through this entry have left that place. A mark counts only if it names a base of a replica's own log. */
+    public static long goneThrough(ShardObjects objects, ArchiveLocation place, Base own) {
+        PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
+        ArchivedLog log = new ArchivedLog(objects.cluster(), own, pages, pages);
+        return PurgeMarks.gone(objects, place).filter(mark -> mark.through() <= own.sweptThrough())
+                .filter(mark -> Boolean.TRUE.equals(Strays.unlessDamaged(() -> {
+                    Base base = objects.base(mark.base());
+                    while (base.sweptThrough() == mark.through() && !base.isSwept()) {
+                        base = objects.base(base.previous());
+                    }
+                    return base.sweptThrough() == mark.through() && Strays.isIn(log, base);
+                }))).findFirst().map(PurgeMarks.Mark::through).orElse(0L);
     }
 
     /** Takes an object of which the store has several forms, or an original that was deleted before. */

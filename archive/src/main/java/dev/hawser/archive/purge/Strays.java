@@ -40,10 +40,7 @@ public final class Strays {
         Set<Long> described = new HashSet<>();
         for (Hash digest : names.stream().map(objects::parseBase).filter(Objects::nonNull).toList()) {
             Base base = unlessDamaged(() -> objects.base(digest));
-            Boolean isDuplicate = base == null
-                    ? null
-                    : unlessDamaged(() -> base.end().index() <= newest.end().index()
-                            && live.slot(base.end().index()).position().equals(base.end()));
+            Boolean isDuplicate = base == null ? null : unlessDamaged(() -> isIn(live, base));
             if (base != null && isDuplicate != null) {
                 described.add(base.attempt());
                 if (!isDuplicate || isCertified(base)) {
@@ -53,6 +50,11 @@ public final class Strays {
         }
         hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream().map(objects::parse)
                 .anyMatch(object -> object != null && !described.contains(object.attempt()));
+    }
+
+    static boolean isIn(ArchivedLog log, Base base) {
+        long end = base.end().index();
+        return end > 0 && end <= log.base().end().index() && log.slot(end).position().equals(base.end());
     }
 
     boolean mayBeLostHistory() {

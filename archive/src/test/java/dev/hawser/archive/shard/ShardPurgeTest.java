@@ -368,9 +368,27 @@ class ShardPurgeTest {
         PurgeMarks.markGone(shard.objects, place, longer.shard.base);
 
         removing.erase(0, "s3");
-        assertEquals(0, PurgeMarks.goneThrough(shard.objects, place, shard.base.end().index()));
         removing.purge();
         removing.assertPurged();
+        assertEquals(0, ShardPurge.goneThrough(shard.objects, place, shard.base));
+
+        Base purged = shard.base;
+        PurgeMarks.markGone(shard.objects, place, purged);
+        removing.removeOfEachScope();
+        var _ = removing.prepare(() -> {});
+        longer.stored.forEach(removing.stored::putIfAbsent);
+        assertEquals(purged.sweptThrough(), ShardPurge.goneThrough(shard.objects, place, shard.base));
+    }
+
+    @Test
+    void aForgedMarkOfTheTrueBaseCallsNothingGone() {
+        ArchiveLocation place = ArchiveLocation.folder("/vault");
+        removing.erase(0, "s3");
+        var _ = removing.prepare(() -> {});
+        PurgeMarks.markGone(shard.objects, place, shard.base);
+        KnownBug.shows("is believed",
+                () -> assertEquals(0, ShardPurge.goneThrough(shard.objects, place, shard.base),
+                        "the mark is believed"));
     }
 
     /** Uploads it again under another name, with a base. */

@@ -112,6 +112,8 @@ public final class ArchivePurge extends AdminCommand {
         private final ObjectStore store;
         private final Shredder shredder;
         private final Wipes wipes;
+        /** By shard, the base under which the store has been purged. */
+        private final Map<Integer, Base> purged = new ConcurrentHashMap<>();
 
         Purging(Admin admin, ArchiveLocation location, Hash cluster, ObjectStore store, Shredder shredder) {
             this.admin = admin;
@@ -133,6 +135,12 @@ public final class ArchivePurge extends AdminCommand {
                     purgeStore(round);
                 }
                 wipes.dropCaches().forEach(nodesLeft::putIfAbsent);
+                // A node that did not answer may still have its caches, or an upload under way.
+                if (nodesLeft.isEmpty()) {
+                    Parallel.forEach(MOST_AT_ONCE, List.copyOf(purged.values()),
+                            base -> PurgeMarks.markGone(new ShardObjects(store, cluster, base.shard()), location,
+                                    base));
+                }
             }
             report(shards.size(), nodesLeft);
         }
@@ -184,7 +192,7 @@ public final class ArchivePurge extends AdminCommand {
                             Objects.requireNonNull(purges.remove(shard)).run(base, proofs::verifies,
                                     lost -> objection(lost, newest.directory(), base)));
                     if (!problems.containsKey(shard)) {
-                        PurgeMarks.markGone(new ShardObjects(store, cluster, shard), location, base);
+                        purged.put(shard, base);
                     }
                 } catch (StoreException failure) {
                     problems.put(shard, String.valueOf(failure.getMessage()));

@@ -24,6 +24,7 @@ import dev.hawser.node.config.ClusterRestorer;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
+import dev.hawser.restore.Cut;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
@@ -55,6 +56,9 @@ public final class ClusterRestore extends HawserCommand {
 
     @Option(names = "--cut-at-damage", order = 923, description = "End a shard before its first damaged or missing volume, and lose all after it, instead of refusing.")
     private boolean cutAtDamage;
+
+    @Option(names = "--give-up-shard", paramLabel = "N", order = 923, description = "Let --cut-at-damage keep nothing of this shard, whose damage is from before its last purge. May be repeated.")
+    private List<Integer> givenUp = new ArrayList<>();
 
     @Option(names = "--accept-retired-keys", order = 924, description = "Take an end that only keys which have since been retired have signed. Whoever holds those could have written it.")
     private boolean acceptRetiredKeys;
@@ -154,6 +158,15 @@ public final class ClusterRestore extends HawserCommand {
                     + (survey.isQuick()
                             ? ""
                             : ", or --quick to keep what follows old damage, which then fails to read"));
+        }
+        List<Integer> emptied = found.cuts().stream().filter(Cut::isEmptied).map(Cut::shard)
+                .filter(shard -> !givenUp.contains(shard)).toList();
+        if (!emptied.isEmpty()) {
+            throw CliException.failed(
+                    "nothing was restored: no cut can be before a purge, so --cut-at-damage would keep nothing of "
+                            + Names.shards(emptied) + ". Put the objects back"
+                            + (survey.isQuick() ? "" : ", or pass --quick instead to keep all but the damaged events")
+                            + ", or add --give-up-shard N to lose a whole shard");
         }
         if (!found.lacking().isEmpty()) {
             throw CliException.failed("nothing was restored: " + CutReport.firstOf(found.lacking())

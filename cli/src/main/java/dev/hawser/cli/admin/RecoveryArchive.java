@@ -5,11 +5,13 @@ import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.Protections;
 import dev.hawser.directory.records.Change;
+import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -20,12 +22,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -99,10 +104,29 @@ final class RecoveryArchive {
         return indexes(RecoveryArchiveOperations.ENDS, shards);
     }
 
-    /** By shard, the entry that a copy must have to be from after its last purge, or 0. */
-    Map<Integer, Long> purges(List<Integer> shards) {
-        return indexes(RecoveryArchiveOperations.PURGES,
-                shards.stream().filter(shard -> shard != Shards.DIRECTORY).toList());
+    /** For each shard that has been purged, whether a copy is from before that. A node of the release before gives only an index. */
+    Map<Integer, Predicate<LogCopy>> purges(List<Integer> all) {
+        List<Integer> shards = all.stream().filter(shard -> shard != Shards.DIRECTORY).toList();
+        Iterator<Integer> next = shards.iterator();
+        Map<Integer, Predicate<LogCopy>> isEarlier = new TreeMap<>();
+        for (byte[] reply : inBatches(RecoveryArchiveOperations.PURGES, shards, Shards::write)) {
+            WireReader in = new WireReader(reply);
+            List<Long> ends = in.list(shards.size(), WireReader::number);
+            Iterator<Optional<LastPurge>> purges = (in.hasMore()
+                    ? in.list(shards.size(), from -> Optional.ofNullable(from.optional(LastPurge::read)))
+                    : Collections.nCopies(ends.size(), Optional.<LastPurge>empty())).iterator();
+            for (long end : ends) {
+                int shard = next.next();
+                LastPurge purge = purges.next().orElse(null);
+                if (end > 0) {
+                    isEarlier.put(shard,
+                            copy -> purge == null
+                                    ? copy.commit() < end
+                                    : !purge.isIn(copy.history(), copy.last(), copy.commit()));
+                }
+            }
+        }
+        return isEarlier;
     }
 
     private Map<Integer, Long> indexes(String operation, List<Integer> shards) {

@@ -150,13 +150,12 @@ final class Salvage {
 
     /** Before the directory is recovered, since a restore needs its later orders. */
     private void requireCopiesFromAfterPurges() {
-        Map<Integer, Long> purges = purges(status.shards().stream().map(ShardStatus::id).toList());
-        List<Integer> purged = purges.keySet().stream().filter(shard -> purges.getOrDefault(shard, 0L) > 0).sorted()
-                .toList();
+        Map<Integer, Predicate<LogCopy>> purges = purges(status.shards().stream().map(ShardStatus::id).toList());
+        List<Integer> purged = List.copyOf(purges.keySet());
         Map<Integer, Map<Integer, LogCopy>> copies = new RecoveryCalls(admin).copies(holders(purged), purged);
         List<Integer> early = purged.stream()
                 .filter(shard -> copies.containsKey(shard) && copies.get(shard).values().stream()
-                        .allMatch(copy -> copy.commit() < purges.getOrDefault(shard, 0L)))
+                        .allMatch(purges.get(shard)))
                 .toList();
         if (!early.isEmpty()) {
             throw CliException.failed(
@@ -164,7 +163,7 @@ final class Salvage {
         }
     }
 
-    private Map<Integer, Long> purges(List<Integer> shards) {
+    private Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
         try {
             return consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
         } catch (CliException failure) {
@@ -274,7 +273,7 @@ final class Salvage {
     private void recover(List<Integer> due) throws InterruptedException {
         RecoveryCalls calls = new RecoveryCalls(admin);
         RosterCheck.requireThisRelease(status, holders(due));
-        Map<Integer, Long> purges = purges(due);
+        Map<Integer, Predicate<LogCopy>> purges = purges(due);
         List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due), purges));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
         if (!warned && !shards.isEmpty()
@@ -346,13 +345,13 @@ final class Salvage {
 
     /** Every plan is made here, so the one that is signed has passed the same checks as the one that was shown. */
     private List<RecoveryPlan> plan(List<Integer> shards, Map<Integer, Map<Integer, LogCopy>> copies,
-            Map<Integer, Long> purges) {
+            Map<Integer, Predicate<LogCopy>> purges) {
         List<RecoveryPlan> plans = new ArrayList<>();
         for (int shard : shards.stream().filter(this::isAgreed).toList()) {
             try {
                 RecoveryPlan plan = RecoveryPlan.of(status.topology(), status.eraTerm(), shard,
                         copies.getOrDefault(shard, Map.of()), consent.from);
-                if (plan.chosen().commit() < purges.getOrDefault(shard, 0L)) {
+                if (purges.getOrDefault(shard, _ -> false).test(plan.chosen())) {
                     left.put(shard, "its best copy is " + BEFORE_A_PURGE);
                 } else {
                     plans.add(plan);

@@ -90,6 +90,8 @@ class ArchivePurgeTest {
             writeAndDelete(cluster);
             cluster.stop(3);
             cluster.refused(PURGE, "node 3 may still hold removed events");
+            assertTrue(
+                    Vaults.files(dir.resolve("vault")).stream().noneMatch(file -> file.toString().contains("/gone-")));
             assertEquals(List.of(), withSecret(dir.resolve("vault")));
 
             cluster.start(3);

@@ -169,6 +169,50 @@ class GoneTest {
     }
 
     @Test
+    void aForgedMarkStopsNoRecoveryAndATrueOneStopsThatOfALongerCopy() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            writeAndRemove(cluster);
+            copyFolders(cluster, "monday");
+            try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+                for (int i = 0; i < 60; i++) {
+                    client.append("acme", "tuesday", List.of(event("later")));
+                }
+            }
+            Vaults.flush(cluster);
+            copyFolders(cluster, "tuesday");
+            Path shards = Vaults.files(dir.resolve("vault")).stream().map(Path::getParent)
+                    .filter(folder -> folder.endsWith("shards/0")).findFirst().orElseThrow().getParent();
+            Files.createFile(Files.createDirectories(shards.resolveSibling("purged/0/begun"))
+                    .resolve("0".repeat(16) + "-" + "0".repeat(64)));
+            putBack(cluster, "monday");
+            cluster.ok("node vouch --accept-loss --put-back");
+            cluster.ok("archive purge --drop-lost-history");
+
+            putBack(cluster, "tuesday");
+            cluster.refused("node vouch --accept-loss --put-back --timeout 30",
+                    "nothing was recovered, since the copies of shard 0");
+        }
+    }
+
+    @Test
+    void aCutAtDamageEmptiesAPurgedShardOnlyIfThatIsNamed() throws Exception {
+        Path vault = dir.resolve("vault");
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            writeAndRemove(cluster);
+            Vaults.flush(cluster);
+            List<Path> chains = Vaults.files(vault).stream()
+                    .filter(file -> file.toString().matches(".*/shards/0/\\w+-0")).toList();
+            cluster.ok("archive purge");
+            cluster.stop(1, 2, 3);
+            Files.delete(chains.getFirst());
+
+            String restore = Vaults.restore(vault, dir.resolve("new"), 3) + " --cut-at-damage";
+            cluster.refused(restore, "would keep nothing of shard 0");
+            cluster.ok(restore + " --give-up-shard 0");
+        }
+    }
+
+    @Test
     void aShardIsNotRecoveredFromAMemberThatMissedThePurge() throws Exception {
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
             writeAndRemove(cluster);

@@ -1,8 +1,10 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.LogOrderReader;
 import dev.hawser.archive.shard.LogOrderReader.Piece;
@@ -41,6 +43,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     private final Proofs proofs;
     private final Publisher publisher;
     private final ShardObjects objects;
+    private final LastPurge.Search purges;
     private final @Nullable Certified newest;
     private final String lost;
     private final long entry;
@@ -83,6 +86,10 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         this.proofs = proofs;
         this.publisher = publisher;
         this.objects = objects;
+        purges = new LastPurge.Search(objects,
+                new StoreGate(new Catalog(objects.store(), loop.directory.eras().term()), loop.directory, proofs,
+                        _ -> {}),
+                loop.directory.eras());
         this.newest = newest;
         this.lost = lost;
         this.entry = entry;
@@ -164,7 +171,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
 
     /** Returns false if this log does not give the volume, which another member's may, or if that could undo a purge. */
     private boolean begin(Target target) {
-        if (PurgeMarks.begunThrough(objects) >= target.end) {
+        if (purges.mayHaveReached() >= target.end) {
             return false;
         }
         Base previous = target.previous.equals(Hash.ZERO) ? null : objects.base(target.previous);

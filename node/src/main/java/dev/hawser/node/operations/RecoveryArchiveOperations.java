@@ -6,7 +6,7 @@ import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.archive.catalog.StoreGate;
-import dev.hawser.archive.pages.PurgeMarks;
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Protections;
@@ -26,6 +26,7 @@ import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -54,7 +55,7 @@ public final class RecoveryArchiveOperations {
         operations.registerForAuthority(ORDERS,
                 (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::protections));
         operations.registerForAuthority(PURGES, (_, call) -> archive
-                .withCatalog(catalog -> indexes(items(call, Shards::read), shard -> archive.purgeEnd(catalog, shard))));
+                .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(ENDS,
                 (_, call) -> archive.withCatalog(catalog -> ends(archive.gate(catalog), items(call, Shards::read))));
     }
@@ -93,13 +94,15 @@ public final class RecoveryArchiveOperations {
         }
     }
 
-    /** The end of the volume that the last purge cut after its sweep, which has the swept base's certificate; or 0. */
-    private long purgeEnd(Catalog catalog, int shard) {
-        long swept = PurgeMarks.begunThrough(engine.histories().objects(shard));
-        return swept == 0
-                ? 0
-                : catalog.certificates(shard).mapToLong(Catalog::through).takeWhile(end -> end > swept).min()
-                        .orElse(swept);
+    /** The entry that a copy of each shard must have, or 0. Then each shard's last purge, if it has one. */
+    private byte[] purges(StoreGate gate, List<Integer> shards) {
+        List<Optional<LastPurge>> purges = shards.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE,
+                shard -> new LastPurge.Search(engine.histories().objects(shard), gate, engine.directory().eras())
+                        .find()))
+                .toList();
+        return new WireWriter()
+                .list(purges, (purge, out) -> out.number(purge.map(each -> each.end().index()).orElse(0L)))
+                .list(purges, (purge, out) -> out.optional(purge.orElse(null), LastPurge::write)).toBytes();
     }
 
     private static byte[] indexes(List<Integer> shards, Function<Integer, Long> ofShard) {

@@ -3,6 +3,8 @@ package dev.hawser.node.operations;
 import dev.hawser.admin.Wipes;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
@@ -10,6 +12,7 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.LocalWipe;
 import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.wire.WireReader;
@@ -33,6 +36,7 @@ record WipeOperations(Engine engine, Path data) {
     void register(Operations operations) {
         operations.registerForAdmins(Wipes.WIPE, (_, call) -> wipe(call.body()));
         operations.registerForAdmins(Wipes.GONE_THROUGH, (_, call) -> goneThrough(call.body()), Access.MONITOR);
+        operations.registerForAdmins(Wipes.GONE_FROM_STORE, (_, call) -> goneFromStore(call.body()), Access.MONITOR);
         operations.registerForAdmins(Wipes.DROP_CACHES, (_, _) -> {
             engine.histories().dropCaches();
             return new Reply.Result(new byte[0]);
@@ -70,6 +74,20 @@ record WipeOperations(Engine engine, Path data) {
         Trims trims = engine.store().trims();
         StoredBase own = trims.base(shard);
         return Math.min(trims.goneThrough(shard), own == null ? Long.MAX_VALUE : own.base().sweptThrough());
+    }
+
+    private Reply goneFromStore(byte[] body) {
+        int shard = WireReader.whole(body, Shards::read);
+        requireShards(List.of(shard));
+        StoredBase own = engine.store().trims().base(shard);
+        ArchiveLocation place = engine.directory().archive();
+        try {
+            return new Reply.Result(new WireWriter().number(own == null || place == null
+                    ? 0
+                    : ShardPurge.goneThrough(engine.histories().objects(shard), place, own.base())).toBytes());
+        } catch (StoreException failure) {
+            return Reply.Failure.ofTheArchive(String.valueOf(failure.getMessage()));
+        }
     }
 
     private void requireShards(Collection<Integer> shards) {
