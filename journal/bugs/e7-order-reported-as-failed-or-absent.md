@@ -5,5 +5,5 @@
 - **Cause.** The wait for the archive failed as a refusal does. `audit` could not see a leader's uncommitted entry.
 - **Fix.** Every failed wait after an order about rules exits with 3. `audit` warns while the directory has no leader.
 - **Tests.** `RuleCommandsTest.anOrderThatStandsIsNotReportedAsFailed`, `LateCommandsTest.theAuditListSaysWhenAnOrderMayStillCommit`.
-- **Left.** The late order still commits. Nodes must apply an entry alike, and the log does not show when it committed: a new leader cannot tell it from one that was acknowledged in time.
+- **Left.** The late order still commits (`RemovalOrdersTest`, an expected failure). Nodes must apply an entry alike, and the log does not show when it committed: a new leader cannot tell it from one that was acknowledged in time.
   A second entry that confirms the first would only move the window to that entry. It would let `audit` list the order as pending, and was not built.

@@ -18,6 +18,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
@@ -312,6 +313,26 @@ class RemovalOrdersTest {
             s.never(10 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
             s.nodes.forEach(node -> node.disk.setCapacity(Long.MAX_VALUE));
             s.until("the events expire", () -> !r.committed(Removal.class).isEmpty());
+        });
+    }
+
+    @Test
+    void anOrderThatExpiresWhileItWaitsToCommitHasNoEffect() {
+        Removing.play((s, r) -> {
+            SignedCommand order = new SignedCommand(HOLD, "",
+                    s.world.trueMillis() - SignedCommand.GOOD_FOR.toMillis() + 3000,
+                    List.of(new Change.SetRetention(TENANT, "other", 600)));
+            Stage.Dam acks = s
+                    .dam((_, _, message) -> message instanceof Message.BlockAck || message instanceof Message.Ack);
+            s.world.network.running().forEach(boot -> {
+                var _ = boot.engine().submit(s.operator.sign(order));
+            });
+            s.run(10 * SECOND);
+            assertNull(s.a.boot().engine().directory().outcome(order.id()));
+            acks.release();
+            s.until("the order commits", () -> s.a.boot().engine().directory().outcome(order.id()) != null);
+            KnownBug.shows("takes effect after it expired", () -> assertNotNull(
+                    s.a.boot().engine().directory().outcome(order.id()).refusal(), "it takes effect after it expired"));
         });
     }
 
