@@ -9,3 +9,5 @@
 - **Rejected.** Committing the lowest held offset alone, which leaves the wrong order.
 - **Tests.** `SinkIT.renamedRecordsKeepTheirOrderThroughRebalancesWhileHawserTakesNone`, `aSinkThatAQuotaHoldsBackStopsWhenItIsTold`, and `BatcherTest`.
 - **Cost.** Not timed.
+- **What a second tester broke.** A model tester of this fix had a partition leave a task and come back idle. The task then committed the offset that it had dropped, over a newer one. It now commits nothing of such a
+  partition until records of it come again (`BatcherTest.nothingIsCommittedOfADroppedPartitionUntilItComesAgain`).

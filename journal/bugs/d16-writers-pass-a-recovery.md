@@ -13,3 +13,5 @@
   `SinkIT.aRestoreStopsTheSinkUntilItsOffsetsHaveGoneBack`.
 - **Cost.** An import makes a call for each tenant and two for each shard. A recovery that lost nothing stops these writers too. A sink's task begins only once all its shards
   answer, which is every shard if records choose their tenant.
+- **What a second tester broke.** With one node of `66bfdd3c` down, a model tester's import and sink stored nothing: they waited for every member to call the question too new. A majority now
+  settles that (`BatchOutcomeTest.aMajorityThatIsTooOldSettlesAShardsHistory`).

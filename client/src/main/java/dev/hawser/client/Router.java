@@ -363,7 +363,7 @@ final class Router implements NodeChannel.Observer {
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, BEHIND -> true;
             case UNAVAILABLE -> !failure.equals(Reply.Failure.UNKNOWN_REQUEST)
-                    || unknowing(channel, call) < routingTable.candidates(call).size();
+                    || unknowing(channel, call) < tooManyUnknowing(call);
             case OUTCOME_UNKNOWN -> call.repeatable();
             default -> needsAnotherOpinion(channel, call);
         };
@@ -395,6 +395,12 @@ final class Router implements NodeChannel.Observer {
             return;
         }
         moveOn(call, channel.node(), hint);
+    }
+
+    /** Writers wait for this answer about a history, and a majority that is too old for it shows that the shard names none. */
+    private int tooManyUnknowing(PendingCall call) {
+        int members = routingTable.candidates(call).size();
+        return call.request instanceof Request.History ? Shards.majority(members) : members;
     }
 
     /** A lookup goes to any node, so its refusal stands only if more nodes give one than the directory can bear to lie. */

@@ -6,6 +6,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StreamAppend;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,14 @@ class BatchOutcomeTest extends ClientFixture {
         cluster.script = (node, request) -> request instanceof Request.Batch ? Reply.Failure.UNKNOWN_REQUEST : null;
         assertEquals(Reply.Failure.UNKNOWN_REQUEST, client
                 .send(new Request.Batch(MockCluster.KEY, "t", List.of(new StreamAppend("s", event("a"))))).join());
+    }
+
+    @Test
+    void aMajorityThatIsTooOldSettlesAShardsHistory() {
+        HawserClient hurried = hurried().withTimeout(Duration.ofSeconds(15));
+        cluster.node(3).kill();
+        cluster.script = (node, request) -> request instanceof Request.History ? Reply.Failure.UNKNOWN_REQUEST : null;
+        assertEquals(Reply.Failure.UNKNOWN_REQUEST, hurried.send(new Request.History(MockCluster.KEY, 0)).join());
     }
 
     @Test

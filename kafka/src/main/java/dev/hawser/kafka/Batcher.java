@@ -3,8 +3,10 @@ package dev.hawser.kafka;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -19,8 +21,8 @@ final class Batcher {
     static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final List<SinkRecord> held = new ArrayList<>();
-    /** The lowest offset of each partition that was dropped, and has not come again. Connect still counts it as delivered. */
-    private final Map<TopicPartition, Long> dropped = new HashMap<>();
+    /** Partitions whose records were dropped, and have not come again. Connect may count those as delivered, or another task may be past them. */
+    private final Set<TopicPartition> dropped = new HashSet<>();
     private long heldSince;
     private boolean due;
 
@@ -56,18 +58,18 @@ final class Batcher {
 
     /** The offsets that pass no record which is not stored. */
     Map<TopicPartition, OffsetAndMetadata> committable(Map<TopicPartition, OffsetAndMetadata> delivered) {
-        Map<TopicPartition, Long> lowest = new HashMap<>(dropped);
+        Map<TopicPartition, Long> lowest = new HashMap<>();
         held.forEach(record -> lowest.merge(partitionOf(record), record.originalKafkaOffset(), Math::min));
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(delivered);
         offsets.replaceAll((partition, end) -> new OffsetAndMetadata(
                 Math.min(end.offset(), lowest.getOrDefault(partition, Long.MAX_VALUE))));
+        offsets.keySet().removeAll(dropped);
         return offsets;
     }
 
     /** Their next owner gets these partitions' records again. Returns whether it held any. */
     boolean drop(Collection<TopicPartition> partitions) {
-        held.stream().filter(record -> partitions.contains(partitionOf(record)))
-                .forEach(record -> dropped.merge(partitionOf(record), record.originalKafkaOffset(), Math::min));
+        held.stream().map(Batcher::partitionOf).filter(partitions::contains).forEach(dropped::add);
         return held.removeIf(record -> partitions.contains(partitionOf(record)));
     }
 

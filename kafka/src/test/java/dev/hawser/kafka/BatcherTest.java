@@ -43,10 +43,11 @@ class BatcherTest {
     }
 
     @Test
-    void noOffsetPassesADroppedRecordUntilItsPartitionComesAgain() {
+    void nothingIsCommittedOfADroppedPartitionUntilItComesAgain() {
         batcher.add(records(0, 5, 8), 0);
         batcher.drop(List.of(new TopicPartition("bills", 0)));
-        assertEquals(offsets(5, 3), batcher.committable(offsets(8, 3)));
+        assertEquals(Map.of(new TopicPartition("bills", 1), new OffsetAndMetadata(3)),
+                batcher.committable(offsets(8, 3)));
         batcher.add(records(0, 5, 8), 0);
         batcher.release(3);
         assertEquals(offsets(8, 3), batcher.committable(offsets(8, 3)));
