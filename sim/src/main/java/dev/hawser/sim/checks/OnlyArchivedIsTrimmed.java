@@ -9,6 +9,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
@@ -63,7 +64,8 @@ final class OnlyArchivedIsTrimmed extends Check {
                 .filter(ControlEntry.class::isInstance).findFirst().map(body -> ((ControlEntry) body).archived())
                 .orElse(null);
         List<History.Fact> going = log.stream().limit(newest == null ? 0 : newest.through())
-                .filter(fact -> fact.entry.body().eventCount() > 0 && keeps(boot, fact)
+                .filter(fact -> (fact.entry.body().eventCount() > 0 || fact.entry.body() instanceof RulingEntry)
+                        && keeps(boot, fact)
                         && world.machine(boot.node()).setAside.stream()
                                 .noneMatch(kept -> kept.hash().equals(fact.entry.hash())))
                 .toList();

@@ -15,6 +15,7 @@ import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,16 +90,17 @@ class BalanceTest {
     /** Its vote is needed, so it cannot resign until its backlog has reached the others. */
     @Test
     void withTwoOtherMembersDownItsCallersWaitForItsWholeBacklog() {
-        KnownBug.shows("is over 2000", () -> Stage.play(12, SHAPE, s -> {
+        AtomicLong slowest = new AtomicLong();
+        Stage.play(12, SHAPE, s -> {
             WideLoad load = new WideLoad(s);
             s.d.kill();
             s.e.kill();
             load.run(2);
             s.a.choke(2 * TRICKLE);
-            long slowest = load.run(3);
+            slowest.accumulateAndGet(load.run(3), Math::max);
             s.a.choke(0);
-            assertAtMost(2000, slowest);
-        }));
+        });
+        KnownBug.shows("is over 2000", () -> assertAtMost(2000, slowest.get()));
     }
 
     @ParameterizedTest

@@ -16,7 +16,9 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.ControlEntry;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +47,11 @@ class ReadBackNewsTest {
     void newsOfAReadingCountsOnlyFromAMemberForThisLogAndWithoutAGap() {
         playWithAnUnreadVolume((s, end) -> {
             s.deliver(s.d, s.a, new Message.ReadBack(0, store(s), false, 0, end));
-            s.deliver(s.b, s.a, new Message.ReadBack(0, store(s), false, end.index() - 1, end));
+            long read = s.world.history.log(0).stream()
+                    .map(fact -> fact.entry.body() instanceof ControlEntry control ? control.archived() : null)
+                    .filter(Objects::nonNull).mapToLong(each -> each.through()).filter(through -> through < end.index())
+                    .max().orElse(0);
+            s.deliver(s.b, s.a, new Message.ReadBack(0, store(s), false, read + 1, end));
             s.deliver(s.b, s.a,
                     new Message.ReadBack(0, store(s), false, 0, new LogPosition(end.term(), end.index(), Hash.ZERO)));
         });
