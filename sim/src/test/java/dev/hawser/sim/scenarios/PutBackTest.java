@@ -8,13 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.directory.records.Change;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.restore.Cut;
 import dev.hawser.restore.ForkException;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -173,6 +176,37 @@ class PutBackTest {
             putBack.run();
             assertWaits(s, Shards.DIRECTORY);
             s.endsDown();
+        });
+    }
+
+    @Test
+    void aLostObjectOfTheDirectoryHidesNoLaterOne() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            long copied = s.a.boot().engine().directory().version();
+            s.operator.order(new Change.Remark("lost"));
+            s.settle();
+            archivist.flushAll();
+            s.operator.revokeCredential(s.key);
+            s.settle();
+            archivist.flushAll();
+            List<Catalog.Part> later = new Catalog(s.world.archive, 0).directoryAfter(copied).toList();
+            assertTrue(later.size() > 1);
+            Archiving.objects(s).remove(later.getFirst().item().name());
+            putBack.run();
+            KnownBug.shows("it goes on", () -> assertWaits(s, Shards.DIRECTORY));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aRestoreNoticesVolumesWhoseCertificatesAreAllMissing() {
+        Archiving.playArchived((s, archivist) -> {
+            Archiving.archive(s, archivist, 5);
+            s.world.archive.hide(name -> name.contains("/certificates/0/"));
+            Cut cut = AbandonedArchiveTest.cut(s);
+            KnownBug.shows("the shard passes for empty",
+                    () -> assertTrue(cut.damage() != null || cut.end().index() > 0, "the shard passes for empty"));
         });
     }
 

@@ -143,7 +143,7 @@ class TrimmedMovesTest {
             s.world.archive.set(Fault.DOWN, 1);
             List.of(s.a, s.c).forEach(Machine::kill);
             s.b.boot().pause(false);
-            List.of(s.a, s.c).forEach(Machine::start);
+            List.of(s.a, s.c).forEach(node -> s.operator.goOnWithoutArchive(node.start()));
             KnownBug.shows("the shard takes writes", () -> s.within(30 * SECOND, "the shard takes writes",
                     () -> members(s).stream().anyMatch(member -> s.replica(member).takesProposals())));
             s.world.archive.heal();
