@@ -99,6 +99,7 @@ final class Salvage {
     private final Set<Integer> reordered = new TreeSet<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
     private boolean warned;
+    private boolean storeIsSilent;
     private Admin admin;
     private ClusterStatus status;
 
@@ -163,9 +164,19 @@ final class Salvage {
         }
     }
 
+<<<<<<< HEAD
     private Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
+=======
+    /** What a store that answers shows is heeded, whatever the operator would do without it. */
+    private boolean skipsArchive() {
+        storeIsSilent = storeIsSilent || (consent.withoutArchive && !new RecoveryArchive(admin, status).answers());
+        return storeIsSilent;
+    }
+
+    private Map<Integer, Long> purges(List<Integer> shards) {
+>>>>>>> Heed a store that answers, even with --without-archive
         try {
-            return consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
+            return skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
         } catch (CliException failure) {
             throw storeIsDown(failure);
         }
@@ -173,7 +184,7 @@ final class Salvage {
 
     /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
     private void keepArchivedOrders() {
-        String trouble = consent.withoutArchive || ArchiveSummary.of(status).location() == null
+        String trouble = skipsArchive() || ArchiveSummary.of(status).location() == null
                 ? "no archive is used"
                 : new RecoveryArchive(admin, status).takeOrders();
         if (!trouble.isEmpty()) {
@@ -190,7 +201,7 @@ final class Salvage {
         if (status.reports().values().stream().anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL)) {
             inDoubt.accept("some nodes run an earlier release");
             return KeptProtections.NONE;
-        } else if (ArchiveSummary.of(status).location() == null || (consent.withoutArchive && !archive.answers())) {
+        } else if (ArchiveSummary.of(status).location() == null || skipsArchive()) {
             inDoubt.accept("no archive is used");
             return KeptProtections.NONE;
         }
@@ -284,7 +295,7 @@ final class Salvage {
                             + " data folders of the nodes that take part.");
         }
         Map<Integer, List<RecoveryRecord>> archived = archived(shards);
-        Map<Integer, Long> ends = consent.withoutArchive ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
+        Map<Integer, Long> ends = skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
         if (consent.dryRun || shards.isEmpty()) {
             plans.forEach(plan -> report.accept(Step.of(plan, ends, null)));
             return;
@@ -372,7 +383,7 @@ final class Salvage {
 
     private Map<Integer, List<RecoveryRecord>> archived(List<Integer> shards) {
         try {
-            return consent.withoutArchive || shards.isEmpty()
+            return skipsArchive() || shards.isEmpty()
                     ? Map.of()
                     : new RecoveryArchive(admin, status).known(shards);
         } catch (CliException failure) {

@@ -136,6 +136,8 @@ class GoneTest {
             putBack(cluster, "before");
             cluster.refused("node vouch --accept-loss --put-back --timeout 30",
                     "nothing was recovered, since the copies of shard 0");
+            cluster.refused("node vouch --accept-loss --put-back --without-archive --timeout 30",
+                    "nothing was recovered, since the copies of shard 0");
             putBack(cluster, "after");
             cluster.ok("node vouch --accept-loss --put-back");
             assertAnswers(cluster);
