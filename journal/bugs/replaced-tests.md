@@ -1,9 +1,80 @@
-# The tests that the fixes changed, checked by a model that wrote none of them
+# The tests that the fixes changed
+
+## From `66bfdd3c` to `d655006c`
+
+A model that wrote none of the changes read every changed or removed line of the tests, the simulator, torture, the planted bugs and the bugs' scripts.
+It ran nothing but a dry run of each planted patch. No test file was deleted. Three planted bugs were, with the code that they patched.
+
+### Looser, as of `d655006c`
+
+| Test | No longer checked | To make it strict |
+|---|---|---|
+| `BalanceTest`, two members down | The known bug may show on any of 12 seeds, where it had to on the first. It ends its play, so that cluster need not recover. | Assert after the plays. |
+| `OnlyArchivedIsTrimmed`, a deleted log | It judges every deletion now, but only of events that were not set aside. The last copy of an erasure could go unseen. | Judge rulings too. |
+| `ReadBackNewsTest`, news with a gap | The gap was one entry, and is nearly a volume. | A gap of one |
+| `TrimmedMovesTest.andAfterItsLeaderHasRestarted` | Unchanged, but restarted members now wait for the store, which alone gives the known bug's symptom. | Let them go on without it. |
+| The planted `compare-metadata`, `lost-append-is-a-failure` | They no longer apply. | Make them again. |
+| `--recover` | It no longer catches `put-back-cursor-goes-to-the-cut`, which now names `FeedsAcrossHistoriesTest`. Its author saw it catch the other nine. | Find which state the seeds no longer reach. |
+| `FullDisksTest` | Unchanged, but its third seed passes only by a rest in the node that [fixes nothing](full-disk-spends-its-last-reserve.md). | An expected failure over 150 seeds |
+| `LayeringTest` | `archive` may use `peer` and `directory`. No promise depends on it. | Move `StoreGate`. |
+
+### Rightly different, since something now refuses or waits
+
+| Test | Change |
+|---|---|
+| `PutBackTest`, a power cut with the store down | It must wait, where it had to commit. That is [D8](d8-silent-store-is-an-all-clear.md)'s cost, and narrows the promise that a shard returns once all its members run. |
+| `TrimmedMovesTest`, a needed member | It keeps its log through an outage, and reads its own volumes first: [D5](d5-lagging-member-deletes-the-last-copy.md)'s cost. It has the same 30 s once the store is back. |
+| `ReadBackNewsTest`, `ShardPurgeTest`'s read-back | Another's reading, or a purge's mark, must let nothing be trimmed. They had required D4 and G1. |
+| `LastKeepersTest` | It levels the trims first, since the node that trimmed least is now held back. It does not assert that case. |
+| `TrimmingTest`, a forged log | One lookup fails, not the whole store. Its assertion shows that the fault struck. |
+| `FoundDiskTest`, `PutBackTest`'s alarm, `Disasters`, the stored clusters | An operator lets the nodes go on without the archive. |
+| `ClusterDiagnosisTest`, `LostMajorityTest`, `ArchivedLossTest`, `CutOffNodesTest` | A silent node must be named or stopped, and a plain vouch recovers nothing. Most of the old commands are asserted to be refused. |
+| `Disasters`, `Salvager` | The operator follows the commands' rules, and vouches again if `status` says so. A member may pause, so the seeds differ. The best copy is required as before. |
+| `NodeLostTest` | Exit 1 while a shard is still down |
+| `GoneTest`, `RemovedAnswersTest`, `RuleCommandsTest`, `calls.test.js`, torture's `Remover` | `retention set` gets `--yes`. A new test has the refusal. |
+| Kafka's sinks | They get `read_committed`. `SettingsIT` has the refusal. |
+| `outcomes.test.js` | A follower accepts a loss in every request. It had required the bug. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `WayBack`, `Vocabulary`, `Simulation` | Level 4 is judged too. |
+| `OnlyArchivedIsTrimmed`, a trim | Each entry that goes is looked up again. |
+| `Purger`, `Archivist` | A store's failure ends one purge, and the last must still succeed. The store gets a probe, as from `archive set`. |
+| `LastKeeperTest` | The refusal needs no restart. |
+| `CutOffNodesTest` | The moves leave one rule to refuse. A known bug is now an assertion for drains, and remains for added nodes. |
+| `ShardPurgeTest`, a longer history's marks | They count for nothing after a purge, or once the log has passed them. |
+| `OutcomeTest` | The call must stay open for a second, where it had to send a third copy. |
+| `StreamPagesTest` | Twice the confirmations, since a page now takes two |
+| `StoredClusterTest` | It waits 20 minutes for its turn at the ports, from 5. That times nothing of the product. |
+| `BatcherTest` | The same cases. A failure to store is now the task's, and in `SinkIT`. |
+| `SinkIT`, `SourceIT`, `LongCallsTest`, `NodeAddressTest`, `RemovalOrdersTest`, `RemovedAnswersTest`, `ArchivePurgeTest` | More cases or assertions |
+| The other planted bugs | They follow their code. `recovery-beside-a-silent-node` stands for the three deleted. |
+| The other tests | New signatures, fixtures or cases |
+
+### The bugs' scripts
+
+Each keeps its verdict. Only the part of the line that changed is shown.
+
+| Script | Old | New |
+|---|---|---|
+| In `backups/`: `lib/purges.py`, `node-killed-in-a-purge-fails-cold-streams`, `restore-resets-the-age-of-events`, `verify-since-vouches-for-another-place` | `.get("level") == 4` | `.get("level", 0) >= 4` |
+| `connectors/lib/connectors.py` | `"header.converter": BYTES}` | `"header.converter": BYTES, "consumer.override.isolation.level": "read_committed"}` |
+| `erasure/late-release-ends-a-later-hold` | `(*KEEP, "2s")` | `(*KEEP, "2s", "--yes")` |
+| `outside/lib/buckets.py` | `"--max-age", "5s"` | `"--max-age", "5s", "--yes"` |
+| `rig/removals.py` | `"--max-age", f"{age}s"` | `"--max-age", f"{age}s", "--yes"` |
+| `time/removal-that-stands-is-reported-as-failed` | `"--max-age", "1s"` | `"--max-age", "1s", "--yes"` |
+| `known/set-aside-keeps-erased-events-and-drops-the-erasure` | `"--put-back"` | `"--put-back", "--gone", 3` |
+| `recovery/fast-clock-undoes-a-later-recovery` | `"--accept-loss", *others` | `"--accept-loss", *others, *away` |
+| `recovery/status-gives-no-cause`, both vouches | `c.must("node", "vouch", …)` | `assert c.show("node", "vouch", …)[0] == 1` |
+
+## The earlier round, checked by a model that wrote none of its changes
 
 It read every changed or removed line of the tests, the simulator and the rigs from `b6150dae` to `17b2512b`, and up to `0f12fdce` also the lines added inside old tests.
 No test file or planted bug was deleted, and no seed was changed. Three tests were renamed, and are below. Three planted bugs name another class, to which their scripts moved.
 
-## Looser, and made strict again
+### Looser, and made strict again
 
 | Test | Had become | Now |
 |---|---|---|
@@ -13,7 +84,7 @@ No test file or planted bug was deleted, and no seed was changed. Three tests we
 | `TrimmingTest`, "no alarm" | An alarm could be raised and withdrawn unseen. | It looks at all that were raised. |
 | `ResumeTest`, a stream from the end | The request with neither cache header was gone. | It is back. |
 
-## As strict, or stricter
+### As strict, or stricter
 
 | Test | Change | Why it holds |
 |---|---|---|
@@ -43,7 +114,7 @@ No test file or planted bug was deleted, and no seed was changed. Three tests we
 | `FullDisksTest`, `FailingStoreTest`, `ResumeTest` | Expected failures became assertions. | Stricter |
 | `History`, `Recovery`, torture's `AppendRules` | Fewer excuses | Stricter |
 
-## Changed by that model itself
+### Changed by that model itself
 
 | Test | Change | Why |
 |---|---|---|
@@ -51,7 +122,7 @@ No test file or planted bug was deleted, and no seed was changed. Three tests we
 | Torture | An HTTPS call gets 10 s, from 4. | A node may take 5 s, so the rig gave up first and the call could not be judged. |
 | `CheckerTest` | Three cases of a node that had not heard of a revocation are gone. | Torture now waits as the command does, so no node is excused. |
 
-## A second check, by another model
+### A second check, by another model
 
 It read every changed or removed line of the tests, the simulator and torture from `0f12fdce` to `5951adb7`, which includes the first checker's own changes.
 No test or planted bug was deleted, and no seed was changed.
@@ -87,7 +158,7 @@ These had not been seen to fail. Each now did, with its own symptom, once its fi
 | `06cadb53` | `RacingCommandsTest.aSlowClockLosesNoRecordAndKeepsNoOperatorLockedOut` | The record is refused as expired. With only the other half out, the new admin key is unknown. |
 | `386f7fec` | `RacingCommandsTest.aBundleFromBeforeTheAuthorityChangedIsNotAdded` | The node is added. |
 
-## A third check, by another model
+### A third check, by another model
 
 It read the second checker's own changes (`ad9331df`, `7fe8c51f`, `f8e82a8e`, `66b2fccf`), and what `5a5e4cee`, `bd56ab99`, `e58982d7`, `fcee8c44`, `20804700`, `d0fad4dc`
 and `f1660614` changed in existing tests, checkers and invariants. No test or planted bug was deleted, and no seed was changed.
@@ -121,7 +192,7 @@ It then read the changes from `6cbba67b` to `c8a19e79`. None had to be made stri
 | `SlowLinkTest`, a short read | It goes to the silent node, and asserts that. | Stricter: it had passed without its fix. |
 | `BusyDirectoryTest`, `Samples`, `Liar`, five planted bugs | Shared set-ups, renamed messages, moved code | The same assertions and faults |
 
-## A fourth check, by another model
+### A fourth check, by another model
 
 It read the third checker's own changes (`3ead1fc1`, `ecde45d3`, `4e56eb8b`), `502a04b3`, and the test that replaced the known bug of emptied members.
 
@@ -140,7 +211,7 @@ It read the third checker's own changes (`3ead1fc1`, `ecde45d3`, `4e56eb8b`), `5
 | `LastCopiesTest.aNeededMemberThatIsBehindANewLeadersTrimWaitsOutAnOutage` | It is new, excuses one wait, and requires a base and a commit once the store is back. |
 | `PeerLinksTest.garbageAndIdleConnectionsDoNotLockOutAPeer` (`33e726a8`) | Its assertions are the same, and the peer still links after 600 idle connections, which must have overflowed the port. Only the race between reading and evicting is gone. |
 
-## A fifth check, by another model
+### A fifth check, by another model
 
 It read the fourth checker's three changes (`1c200ca4`, `53e3dfa7`).
 
@@ -163,7 +234,7 @@ It also ran four tests with their fixes taken out. Each passes with its fix.
 Nobody else has checked its own changes. In `CutOffTest` the known bug's scenario is now an ordinary test at level 3, and expected to fail at level 2.
 The pair's test runs at both levels. `HttpCluster`'s keys name the entry that issued them, as real ones do.
 
-## A sixth check, by another model
+### A sixth check, by another model
 
 It read every changed or removed line of the tests, the simulator and the planted bugs from `9afa467e` to `682f99b4`. No test or planted bug was deleted, and no seed was changed.
 
@@ -184,7 +255,7 @@ It read every changed or removed line of the tests, the simulator and the plante
 
 Nobody else has checked its own changes: that level, and logs of other lengths in `ClusterDiagnosisTest`'s fixture, whose default is as it was.
 
-## Planted bugs that survived the last whole run
+### Planted bugs that survived the last whole run
 
 | Bug | Why | Now |
 |---|---|---|
@@ -193,7 +264,7 @@ Nobody else has checked its own changes: that level, and logs of other lengths i
 
 The model that made these changes was the only one to read them.
 
-## A second reading of the read-back index's scripts
+### A second reading of the read-back index's scripts
 
 A model that had not written the change compared `LastCopiesTest` with its form at `f45d607b`, and split it by job.
 
