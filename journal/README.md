@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 code, tests and reviews of this project were made by models. For today's product, read [the manual](../README.md).
 
 Start with [what we took from prior art](prior-art-and-measurements.md), then
-[the consensus core](raft-without-trusted-numbers.md). [`bugs/`](bugs) has one file for each bug that model testers found in
+[the consensus core](raft-without-trusted-numbers.md). [`bugs/`](bugs/README.md) has one file for each bug that model testers found in
 `b6150dae` or later: how it showed, its cause, its fix and its test.
 
 - [One rule for the client: signed routes and leases](client-trust.md)

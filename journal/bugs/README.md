@@ -11,19 +11,19 @@ A row with no test named has no expected failure yet.
 
 | Kind | Row | What is open | Cause, or the next step |
 |---|---|---|---|
-| Loss | D13, X2 | A put-back after the archive has moved loses later holds and revocations. | `RecoveryArchiveOperations.protections` reads only the old place. Follow the move, or refuse. A put-back also keeps no freeze or deletion. |
-| Loss | D9 | A shard whose certificates are all missing verifies and restores as empty. | `CutFinder` looks only at certificates. [An idea](d9-restore-and-verify-miss-what-is-there.md). |
+| Loss | D13, X2 | A put-back after the archive has moved loses later holds and revocations, if the old place has no sign of the move. Otherwise it is refused. | `RecoveryArchiveOperations.protections` reads only the old place. Whole bundles are untested. A put-back also keeps no freeze or deletion. |
+| Loss | D8 | One lost object of the directory hides later ones from a restart (`PutBackTest`). | `Sequels.deltas` |
+| Loss | D9 | A shard whose certificates are all missing verifies and restores as empty (`PutBackTest`). | `CutFinder` looks only at certificates. [An idea](d9-restore-and-verify-miss-what-is-there.md). |
 | Loss | D15 | A large bad record misses the dead letters after a transformation such as `DropHeaders`. A remade topic's identical record is dropped. | `BadRecords.report` measures the transformed record. |
 | Loss | D3, D7 | All members rebuilt, with no archive (`LostMajorityTest`). An older roster, beside nodes added since (`CutOffNodesTest`). | Their files argue that no fix is possible. No second reader has checked D3's argument. |
 | Loss | D8, D10 | A move between S3 servers leaves no sign in the old place. An earlier command's late orders are voided only by date, and only for rules and freezes. | |
-| Gone | G3 `filters` and `occurred_at`; G4; G5; G7's two exports; G9 | As listed | The purge's progress must become committed records, at level 5. |
+| Gone | G1's forged mark of a true base (`ShardPurgeTest`); G3's `filters` and `occurred_at`; G4; G5; G7's two exports; G9 | As listed | The purge's progress must become committed records, at level 5. [The design](../purge-records.md) has had no second reader. |
 | Gone | G10 | Expiry waits after most clocks were fast (`RemovalOrdersTest`). | [One fix lost data, and was undone](g10-events-outlive-their-retention.md). |
 | Wrong | new, from E11's fix | After a recovery, TypeScript sends its kept unknown append before the replayed ones. | `Appends.#settleDoubt` has no guard of the history. |
 | Wrong | E9 | `StringConverter` merges keys that are not UTF-8. | `UnsafeSettings.ofSink` accepts it. [More](e9-connectors-store-wrong-data.md). |
 | Wrong | E2's repeat (`GapsTest`); E3; E4's page; E5's `feed` call and usage; J21, J24, J28, J30, J35 | As listed | Readers need one owner, and a test against a plain model. [E2 needs a format](e2-feed-by-time-beside-a-gap.md). |
-| Wrong | E7's late commit; E8's partition, fast clock and failed sync; E12's OpenAPI receipt; J34 (`RemovedAnswersTest`) | As listed | J34 needs a flag in the base, at level 5. |
+| Wrong | E7's late commit (`RemovalOrdersTest`); E8's partition, fast clock and failed sync; E12's OpenAPI receipt; J34 (`RemovedAnswersTest`) | As listed | J34 needs a flag in the base, at level 5. |
 | Security | X2's old command; J42; J45; parts of J43 and J44 | As listed | Not tried, but for those parts. |
-| Stall | new, from D16's fix | With a node of `66bfdd3c` down, the new import and sink store nothing. | `HistoryGuard` falls back only once every member has called its request too new. |
 | Refusal | new, from E5's fix | An exported event of about 1 MiB of indented JSON does not import. Spaces around a value are still dropped. | It is printed twice, and a line holds 2 MiB. |
 | Stall | N2 to N5; N7 | As listed | Not begun. |
 | Stall | new | `usage` after erasures holds a neighbour's feed for 17 s. A list of 1,000 lagging positions never answers, and is read on after its caller has left. | Of N2's kind: `RemovedUsage` bounds steps and not bytes; `Positions.list` has no deadline. |
@@ -36,7 +36,7 @@ A row with no test named has no expected failure yet.
 | Kind | Rows |
 |---|---|
 | Losses | D1, D2, D4 to D6, D11, D12, D14, D16, G1's trim; D3, D7 to D10, D13 and D15 but for the above |
-| Removals | G6, G7's kept pages, G8, G10's many retentions and restored ages |
+| Removals | G1's empty marks, G2, G3's spool, G6, G7's kept pages, G8, G10's many retentions and restored ages |
 | Security | X1, X3 to X6, X2 but for the above |
 | Wrong answers | E1, E6, E10, E11; the rest of E2, E4, E5, E7 to E9 and E12 |
 | Stalls and checks | N1, Y1 |
@@ -44,8 +44,8 @@ A row with no test named has no expected failure yet.
 
 ## Gaps in the checks
 
-- **Not seen to fail without their fixes:** the tests of D8, D9, X3, X4, D13's purges, D14 to D16 and E9 to E12; `WaitsTest`; and those of the second fixes to orders. Their scripts did fail before.
-- **Scripts not rerun:** most variants and controls; `sink-reorders-after-a-rebalance`; those of E9, E10, E7's ids, E11's `bigint`, and E12's `skip-expired` and `stopped-worker`; the one for erasures on full disks.
+- **Not seen to fail without their fixes:** the tests of D8, D9, X3, X4, D13's purges, G1's marks, G2, D14 to D16 and E9 to E12; `WaitsTest`; and those of the second fixes to orders. Their scripts did fail before.
+- **Scripts not rerun:** most variants and controls, D8's `RECOVER=1` too; G2's two on old marks; the sink's backward commit; `sink-reorders-after-a-rebalance`; those of E9, E10, E7's ids, E11's `bigint`, and E12's `skip-expired` and `stopped-worker`; the one for erasures on full disks.
 - **No test in the repository:** J8; the alarm for a damaged entry that is set aside; rebuilt members beside a silent store; `node lost` beside blank old nodes; TypeScript's distant and cut-off nodes; X5's saves that are already stored.
 - **No tester has aimed at** the nodes' gate before deletions, `node remove` and drains, the purge's fixes, D9, X1, X2, X4, X5, N1, or the fixes of what testers broke.
 - `sim/plant` was run only for the patches that were added or changed, and not for all of those. `--recover` no longer catches `put-back-cursor-goes-to-the-cut`, though a test does.
@@ -78,13 +78,13 @@ Besides these, J105 to J111 and most leads of the first testers are untried.
 
 - A purge beside a move and a node's way back said that retired keys had signed a shard's end, with no rotation.
 - `hold add` ran out of time on "still archiving", just after `cluster upgrade`, on overloaded cores.
-- A write stalled for 38 s in a run of the promise check on three cores.
+- Writes stalled for 38 s before the fixes, and 48 s after, in runs of the promise check on three busy cores.
 
 **Copies and recoveries**
 
 - `LastReadings` counts "no certificate found" as read, and needs a certificate in force, which an idle shard may lack after a rotation.
 - `OverruledLogs` sets a whole log aside after one failed reading, and may stay halted if there is no room.
-- One lost object of the directory hides later ones from `Sequels`. Disks from before `archive set` ask no store.
+- Disks from before `archive set` ask no store.
 - A put-back's required orders are only in memory, it skips holds of tenants made after the copies, and its check for purges reads only the old place.
 - `--from N` applies to every shard. `--dry-run` takes no orders from the archive. A second search for lost tenants can shorten a set-aside file.
 - A restore looks for a running cluster only before it reads. `archive verify` may pass an end that only retired keys signed. `archive set` may accept a copy that a drill wrote to.
@@ -100,5 +100,7 @@ Besides these, J105 to J111 and most leads of the first testers are untried.
 
 - `hawser.topic={tenant}-{type}` may let one tenant write to another's topic. The source may change metadata that is not UTF-8, and fail at a recovery despite `hawser.accept.loss`.
 - A repeated `positions.save` draws a new id, so a late first try may undo a reset. `Importer` may forget an unknown outcome after `frozen`.
+- Just after `cluster upgrade`, a node that is behind may give a writer a false `lost_in_restore`. A writer's guard misses a lost tenant, and a recovery between the parts of an HTTPS import.
+- A sink whose converters must change may get `id_conflict` for redeliveries. `Importer.confirm` has no time limit.
 - Never run: forged blocks; pipelined Java appends, groups and the source across a recovery; rotation under a checker.
 - `StoreReader.usage` can read 1 GB a call. `HostedShard.wakeCommitWaits` walks every wait at each commit.

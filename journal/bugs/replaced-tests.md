@@ -18,6 +18,8 @@ It ran nothing but a dry run of each planted patch. No test file was deleted. Th
 | `FullDisksTest` | Unchanged, but its third seed passes only by a rest in the node that [fixes nothing](full-disk-spends-its-last-reserve.md). | An expected failure over 150 seeds |
 | `LayeringTest` | `archive` may use `peer` and `directory`. No promise depends on it. | Move `StoreGate`. |
 
+The first five have since been changed as the last column says. That reader has not seen those changes, nor the one to `BatcherTest`, which now expects no offset of a dropped partition.
+
 ### Rightly different, since something now refuses or waits
 
 | Test | Change |
