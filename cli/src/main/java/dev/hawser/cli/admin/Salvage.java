@@ -164,17 +164,13 @@ final class Salvage {
         }
     }
 
-<<<<<<< HEAD
-    private Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
-=======
     /** What a store that answers shows is heeded, whatever the operator would do without it. */
     private boolean skipsArchive() {
         storeIsSilent = storeIsSilent || (consent.withoutArchive && !new RecoveryArchive(admin, status).answers());
         return storeIsSilent;
     }
 
-    private Map<Integer, Long> purges(List<Integer> shards) {
->>>>>>> Heed a store that answers, even with --without-archive
+    private Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
         try {
             return skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
         } catch (CliException failure) {
