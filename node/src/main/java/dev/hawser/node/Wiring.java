@@ -190,6 +190,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public long wallLeadMillis() {
+        return parts.clock().leadMillis();
+    }
+
+    @Override
     public long wallMillis() {
         return System.currentTimeMillis();
     }
