@@ -1,52 +1,67 @@
 # A purge's progress as committed records
 
-A design, not built. No second reader has tried it yet. The G4, G5 and G10 rows below were tried against the finds' descriptions, and not against their scripts' text.
+One model wrote a design, and a second tried it on paper against the text of every G script. This is the corrected one.
 
 ## The problem
 
-A purge keeps its state in unsigned names (`begun/`, `done/`, `gone-*/`). `LastPurge` proves that a mark names a certified swept base, but not that a purge wrote it. A store can also lose a mark, and no mark fences a writer.
+A purge kept its state in unsigned names (`begun/`, `done/`, `gone-*/`). A reader could prove that a mark named a certified swept base, but not that a purge wrote it. No mark fenced a writer.
 
 ## The records, at level 5
 
-Both are entries of the shard's log, ordered by an admin. They are folded into `Rulings`, so every later base and replica has the newest of each. They belong to one history because they are in it.
+`PurgeRecord` is a ruling: an entry of the shard's log that an admin's key signs and a majority approves. `Rulings` keeps the furthest of each stage, so every later base and replica has them.
+Each names its era and its history, and no member approves it in another.
 
-| Record | Fields | The shard takes it only if |
+| Stage | Says | Who goes by it |
 |---|---|---|
-| `PurgeBegun` | a random id, the swept base's digest, the place with the directory version that set it, the lost bases to drop | that base's certificate is committed, the place is current, and no hold covers what is dropped. It ends any earlier purge. |
-| `PurgeGone` | that id, the directory version whose nodes answered, the digest of a manifest | its purge is still the newest, and the place is the same. |
+| begun | Objects of the volumes through this swept base may be deleted. | Repairs, recoveries and restores, and earlier purges, which it ends |
+| gone | The removals through that base have left every node and this place. It has the digest of a *manifest*, an object that lists the editions which stand. | `erasure list`, and the next purge |
 
-The manifest is an object that gives the one edition that stands for each replaced original. It takes the place of `done/`.
+A place is the archive's URL, with the index of the order that set it. A move is open until `archive set --done`, and no member approves `gone` meanwhile.
 
 ## One sequence
 
-A state machine in `archive.purge`, over an interface that the command and the simulator each implement.
+`Purge` runs it, for the command and for the simulator.
 
-1. Sweep, and have the nodes wipe. List the store, and settle every refusal.
-2. Commit `PurgeBegun`, and archive it. That volume is the one that the purge already cuts.
-3. Every node says that it has applied the record or holds nothing of the shard, and that no upload or rebuild from before it is under way.
-4. Delete and rewrite. A silent node does not stop this step, but stops the next ones.
-5. Every node clears each file on one list of its files. A test fails on a file that is not listed.
-6. Look afresh. List with and without versions, and fetch each deleted name. Every object is in the chain or the manifest, or is named in the failure.
-7. Commit `PurgeGone`, and archive it.
+1. A shard's first purge commits `begun` through entry 0. Every later base then shows that no mark counts by itself.
+2. Sweep, and have the nodes wipe.
+3. Every node ends the uploads and reads that it has under way. List the store, cut a volume, and settle every refusal.
+4. Commit `begun`, and archive it. A mark under `begun/` points at the base that has it, and proves nothing.
+5. Delete and rewrite. A silent node does not stop this, but stops step 7.
+6. Every node ends its work again, and drops its caches. Look afresh, with and without versions, and fetch each deleted name. What is not accounted for is named.
+7. Commit `gone`, and archive it.
 
-`erasure list` reads the record and the nodes' word, and no longer the store. Recovery, restore and repair find `PurgeBegun` in certified bases, by the tests that `LastPurge` has now.
-Old `begun/` marks go on counting through `LastPurge.Search`, for bases from before level 5 only. Old `done/` and `gone-*/` marks are ignored at level 5, so the first purge there checks everything.
+## What failed on paper
 
-## On paper
+| In the first design | Why | Correction |
+|---|---|---|
+| The nodes' fence came after the listing. | A paused leader's upload lands between the two. It is then neither listed nor provably abandoned. | The fence comes first. |
+| Each purge had an id, and ended the one before. | With a timer that is quicker than a purge, none would ever finish. | Records are facts that only rise. Only a purge of later removals ends another. |
+| A record belonged to a history by being in it. | A command that is paused across a recovery commits its old plan in the new history, and deletes heads which that needs. | The record names the history, and its base must follow the plan's. |
+| Old marks counted for bases from before level 5. | No base said so, and an old command can still purge at level 5. | Step 1. An old command cannot read the bases that follow it. |
+| Readers found `begun` in certified bases. | A longer lost history hides the newest, and reading all bases is slow. | They read the newest base, and those that marks point at. |
+| A later purge took every name that the earlier could write. | That is up to 256 names for each object, for ever. An empty object could also replace the only edition, on a server that ignores `If-None-Match`. | A purge claims a name, then asks the log whether it is overtaken, and then uploads. The later one fills only claimed names, and only under an edition of its own. |
+| The purge went by the newest sweep. | Another purge may have swept further than the nodes have wiped. | It goes by the sweep that it waited for. |
+| The record named the lost bases, so that members could check holds. | They cannot read them without the store. | The command asks for holds before `begun`, and again just before it deletes. |
+| Step 6 would find a half-written volume in S3. | Only the folder store knew such a name. | Every store does. |
 
-| Scripts | Outcome |
+## The scripts
+
+| Scripts | Ended by |
 |---|---|
-| G1, G2 | Ended: names decide nothing, and a record is in one history. |
-| G3, spool and `filters` | Step 5. A node that purges itself must clear the same list before it raises its word. |
-| G3, `occurred_at` | **Not ended.** The sweep must also write the tenants' rows anew. |
-| G4, paused leader | Steps 3 and 6. |
-| G4, older edition put back | The manifest shows it to the next purge. Until then the list says `gone`. |
-| G4, purge during a move | **Only with** an order that ends a move, before which `PurgeGone` is refused. |
-| G4, overtaken purge | **In part.** It cannot commit `PurgeGone`, but its upload may land later. So a purge that ended an unfinished one must first take the names that the other could still write, since objects cannot be replaced. |
-| G4, short listing | Step 6. |
-| G4, half-written volume in S3 | **Only if** the store lists what is left of it. |
-| G5 | **Not ended.** Step 1 must visit every shard that has had a recovery, and a deletion must name a lost tenant's old id. |
-| G6, G7, G8, G10 | Other mechanisms. Nothing here makes a node need a mark to catch up. |
-| G9 | **Not ended.** `Stores.shredder` must go through `GuardedStore` a page at a time, and `archive set` must try a listing of versions. |
+| G1, G2 | The records |
+| G3, spool and `filters` | Step 6, and each wipe, so that a node which purges itself clears them too |
+| G4, paused leader | Step 3 |
+| G4, older edition put back | The manifest. Until the next purge the list says `gone`, so the manual says to purge after any copy. |
+| G4, purge during a move | `archive set --done` |
+| G4, overtaken purge | Claims |
+| G4, short listing and half-written volume | Step 6 |
+| G5, another shard's lost history | The purge also visits each shard that was recovered or restored since it last looked. |
+| G9 | The shredder is guarded, a page at a time. A store that answers 501 to a listing of versions has none. |
+| G3's `occurred_at`; G5's lost tenant in a live history | Other mechanisms |
 
-A hold that is committed after `PurgeBegun` cannot save a lost history that the record drops, so `hold add` should say so.
+Below level 5 the command refuses, and nothing is listed as gone.
+
+## Limits
+
+- An upload that a node has given up, or that a removed node began, can still land in a bucket afterwards. The next purge deletes it.
+- In a folder, an overtaken purge writes a hidden file before it finds its name taken. If it is killed just then, that stays until the next purge.
