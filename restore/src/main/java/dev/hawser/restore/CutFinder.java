@@ -163,6 +163,9 @@ public final class CutFinder {
 
         private Cut cut(LogPosition end, Cut.@Nullable Certified certified, boolean signersRetired) {
             String problem = damagedThrough > end.index() ? damage : damagedRecovery;
+            if (problem == null && listing.count() == 0 && choice.live() == null) {
+                problem = certificates.uncertified(certified == null ? Base.Totals.NONE : certified.base().totals());
+            }
             boolean isEmptied = problem != null && end.index() == 0
                     && Fetch.patiently(certificates.purges()::mayHaveReached) > 0;
             if (isEmptied) {

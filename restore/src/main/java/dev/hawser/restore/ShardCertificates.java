@@ -13,13 +13,16 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.wire.MalformedException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,32 @@ final class ShardCertificates {
     @Nullable
     Base soundBase(ArchiveCertificate certificate) {
         return Fetch.unlessDamaged(() -> base(certificate), _ -> {});
+    }
+
+    /**
+     * For an era that lists no certificate of the shard: what shows that it may have lost them, or null. One volume may also be an upload
+     * that was under way, so that counts only if it has events.
+     *
+     * @param kept of the earlier eras
+     */
+    @Nullable
+    String uncertified(Base.Totals kept) {
+        long era = archived.catalog().era();
+        return Fetch.patiently(() -> objects.bases().map(this::unproven).filter(Objects::nonNull)
+                .filter(base -> base.end().term() >= era
+                        && EraChoice.number(base.end().term()) == EraChoice.number(era)
+                        && (base.totals().events() > kept.events() || base.totals().volumes() > kept.volumes() + 1))
+                .findFirst()).map(base -> "it has volumes through entry " + base.end().index()
+                        + " or later, and no certificate of any")
+                .orElse(null);
+    }
+
+    private @Nullable Base unproven(Hash digest) {
+        try {
+            return Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(digest)), _ -> {});
+        } catch (MalformedException madeUp) {
+            return null;
+        }
     }
 
     static ControlEntry control(Base base) {

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's objects in a store. Every call may wait for it, and throw {@link StoreException}. */
@@ -90,6 +91,12 @@ public record ShardObjects(ObjectStore store, Hash cluster, int shard) implement
 
     public String baseName(Hash digest) {
         return folder() + "base-" + digest;
+    }
+
+    /** The digest of each base that the store lists, certified or not. */
+    public Stream<Hash> bases() {
+        return store.stream(folder(), folder() + "base-").takeWhile(item -> item.name().startsWith(folder() + "base-"))
+                .flatMap(item -> Stream.ofNullable(parseBase(item.name())));
     }
 
     /** The base that has this digest. */

@@ -15,8 +15,6 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -25,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,8 +93,7 @@ final class Sequels {
         return gate.passing(listed.reversed().stream(), item -> gate.certificate(shard, item))
                 .<Sequel>mapMulti((certificate, found) -> {
                     ArchiveStatement statement = certificate.statement();
-                    boolean follows = follows(statement.previous(), through, follow, objects);
-                    follow.merge(statement.base(), follows, Boolean::logicalOr);
+                    boolean follows = mayFollow(statement, through, follow, objects);
                     if (follows && (hasWitness(certificate) || gate.isInForce(certificate))) {
                         // The original history replaces none, so it need not know which this is.
                         found.accept(new Sequel(history.equals(RecoveryRecord.NONE)
@@ -105,18 +103,26 @@ final class Sequels {
                 }).filter(sequel -> !history.replaces(sequel.history())).distinct().limit(MOST_FOUND).toList();
     }
 
-    /** Whether a base is this log's newest, or comes after it. Where certificates are lost, the bases link to each other. */
-    private static boolean follows(Hash digest, long through, Map<Hash, Boolean> known, ShardObjects objects) {
-        Hash next = digest;
+    /**
+     * Whether a certified base comes after this log's newest. Where certificates are lost, the bases link to each other. Where a base is
+     * lost too, nothing shows that it does not, unless its own is gone as well, as those of a history that a purge has dropped are.
+     */
+    private static boolean mayFollow(ArchiveStatement statement, long through, Map<Hash, Boolean> known,
+            ShardObjects objects) {
+        Hash next = statement.previous();
         while (!known.containsKey(next)) {
-            Hash wanted = next;
-            Base base = Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(wanted)), _ -> {});
+            Base base = baseOrNull(objects, next);
             if (base == null || base.end().index() <= through) {
-                return false;
+                return known.merge(statement.base(), base == null && baseOrNull(objects, statement.base()) != null,
+                        Boolean::logicalOr);
             }
             next = base.previous();
         }
-        return known.get(next);
+        return known.merge(statement.base(), known.get(next), Boolean::logicalOr);
+    }
+
+    private static @Nullable Base baseOrNull(ShardObjects objects, Hash digest) {
+        return Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(digest)), _ -> {});
     }
 
     /** Keys may have been retired just after they sealed it. One member's key in force shows that no thief made it. */
@@ -128,22 +134,15 @@ final class Sequels {
 
     private List<Sequel> deltas(StoreGate gate) {
         LogPosition own = directory.version() > committed.index() ? directory.position() : committed;
-        Map<Hash, Id128> reached = new HashMap<>(Map.of(own.hash(), historyOfCommit));
+        LaterDeltas later = new LaterDeltas(own, historyOfCommit, history);
         Catalog catalog = gate.catalog();
-        return gate.passing(catalog.directoryAfter(own.index()), part -> catalog.deltas(part, directory.cluster()))
-                .flatMap(List::stream).<Sequel>mapMulti((delta, found) -> {
-                    for (Entry entry : delta.entries()) {
-                        Id128 before = reached.get(entry.header().previous());
-                        if (before != null) {
-                            reached.put(entry.hash(),
-                                    entry.body() instanceof ControlEntry control ? control.history().id() : before);
-                        }
-                    }
-                    LogPosition end = delta.checkpoint().body().position();
-                    Id128 ofEnd = reached.get(end.hash());
-                    if (ofEnd != null && proofs.check(delta.checkpoint()) == null) {
-                        found.accept(new Sequel(ofEnd, end));
-                    }
-                }).filter(sequel -> !history.replaces(sequel.history())).distinct().limit(MOST_FOUND).toList();
+        List<Sequel> found = gate
+                .passing(catalog.directoryAfter(own.index()), part -> catalog.deltas(part, directory.cluster()))
+                .flatMap(List::stream).flatMap(delta -> Stream.ofNullable(later.take(delta, proofs))).distinct()
+                .limit(MOST_FOUND).toList();
+        if (found.isEmpty()) {
+            later.requireNoDoubt();
+        }
+        return found;
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,13 +13,13 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
-import dev.hawser.restore.Cut;
 import dev.hawser.restore.ForkException;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,8 +181,31 @@ class PutBackTest {
     }
 
     @Test
-    void aLostObjectOfTheDirectoryHidesNoLaterOne() {
+    void norDoesOneThatIsLostTogetherWithItsBase() {
         Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            Set<String> copied = Set.copyOf(Archiving.objects(s).keySet());
+            Archiving.archive(s, archivist, 5);
+            Set<String> lost = Archiving.objects(s).keySet().stream()
+                    .filter(name -> !copied.contains(name) && name.matches("shards/0/.*|.*/certificates/0/.*"))
+                    .collect(Collectors.toSet());
+            Archiving.archive(s, archivist, 5);
+            Archiving.objects(s).keySet().removeAll(lost);
+            putBack.run();
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostObjectOfTheDirectoryHidesNoLaterOne(boolean afterARecovery) {
+        Archiving.playArchived((s, archivist) -> {
+            if (afterARecovery) {
+                s.endChecks();
+                assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(Shards.DIRECTORY));
+                s.run(5 * SECOND);
+            }
             Runnable putBack = copy(s, true);
             long copied = s.a.boot().engine().directory().version();
             s.operator.order(new Change.Remark("lost"));
@@ -194,7 +218,7 @@ class PutBackTest {
             assertTrue(later.size() > 1);
             Archiving.objects(s).remove(later.getFirst().item().name());
             putBack.run();
-            KnownBug.shows("it goes on", () -> assertWaits(s, Shards.DIRECTORY));
+            assertWaits(s, Shards.DIRECTORY);
             s.endsDown();
         });
     }
@@ -204,9 +228,8 @@ class PutBackTest {
         Archiving.playArchived((s, archivist) -> {
             Archiving.archive(s, archivist, 5);
             s.world.archive.hide(name -> name.contains("/certificates/0/"));
-            Cut cut = AbandonedArchiveTest.cut(s);
-            KnownBug.shows("the shard passes for empty",
-                    () -> assertTrue(cut.damage() != null || cut.end().index() > 0, "the shard passes for empty"));
+            String damage = String.valueOf(AbandonedArchiveTest.cut(s).damage());
+            assertTrue(damage.contains("no certificate"), damage);
         });
     }
 
