@@ -68,7 +68,7 @@ public record Exposure(long index, Kind kind, int node, String subject) {
             case Change.Place _,Change.Recall _,Change.DrainNode _,Change.RestoreNode _,Change.RemoveNode _ ->
                 Stream.empty();
             // These let nobody in.
-            case Change.PreferLeaders _ -> Stream.empty();
+            case Change.PreferLeaders _,Change.EndArchiveMove _ -> Stream.empty();
             case Change.RevokeCredential _,Change.RetireKeys _,Change.RetireAuthorities _ -> Stream.empty();
             case Change.CreateTenant _,Change.SetQuota _,Change.RaiseLevel _ -> Stream.empty();
             case Change.EndOrders _,Change.Premise _,Change.AsOf _,Change.Remark _ -> Stream.empty();

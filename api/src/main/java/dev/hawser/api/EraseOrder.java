@@ -5,7 +5,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A key's signature on erasing one stream. Every member of the shard checks it, so a leader cannot erase on its own word.
+ * A key's signature on erasing one stream, or on a purge's record. Every member of the shard checks it, so a leader cannot erase on its own word.
  *
  * @param name the key's {@link Key#name()}
  * @param timeMillis the signer's clock
@@ -27,6 +27,10 @@ public record EraseOrder(byte[] name, long timeMillis, byte[] signature) {
     public byte[] digest(String cluster, String tenant, String stream) {
         return Key.sha256(new WireWriter().string("hw4.erase").string(cluster).string(tenant).string(stream)
                 .number(timeMillis).raw(name));
+    }
+
+    public byte[] digestOfPurge(byte[] record) {
+        return Key.sha256(new WireWriter().string("hw5.purge").bytes(record).number(timeMillis).raw(name));
     }
 
     public WireWriter write(WireWriter out) {

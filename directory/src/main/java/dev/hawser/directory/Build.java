@@ -39,6 +39,7 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
                     Map.entry(Change.OfRules.class, FOURTH_LEVEL),
                     Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
                     Map.entry(Change.AsOf.class, FIFTH_LEVEL),
+                    Map.entry(Change.EndArchiveMove.class, FIFTH_LEVEL),
                     Map.entry(Change.BeginEra.class, SECOND_LEVEL),
                     Map.entry(Change.Premise.class, THIRD_LEVEL),
                     Map.entry(Change.Recall.class, THIRD_LEVEL),

@@ -279,6 +279,16 @@ public final class Directory implements Membership {
         return stateMachine.archive();
     }
 
+    public boolean isArchiveMoving() {
+        return stateMachine.archivePlace().isMoving();
+    }
+
+    /** Names the archive's present stay at its location, for a purge's records. Zero if there is none. */
+    public Hash archivePlace() {
+        ArchiveLocation location = archive();
+        return location == null ? Hash.ZERO : stateMachine.archivePlace().name(location);
+    }
+
     public LeaderZones leaderZones() {
         return stateMachine.leaderZones();
     }

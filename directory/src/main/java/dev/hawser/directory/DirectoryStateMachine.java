@@ -71,6 +71,7 @@ final class DirectoryStateMachine {
     private volatile LeaderZones leaderZones = LeaderZones.NONE;
     private volatile int level = Build.FIRST_LEVEL;
     private volatile @Nullable ArchiveLocation archive;
+    private volatile ArchivePlace archivePlace = ArchivePlace.FIRST;
     private volatile Eras eras = Eras.NONE;
     /** Of the entry that is being applied. */
     private long term;
@@ -105,6 +106,10 @@ final class DirectoryStateMachine {
         return archive;
     }
 
+    ArchivePlace archivePlace() {
+        return archivePlace;
+    }
+
     Eras eras() {
         return eras;
     }
@@ -114,6 +119,9 @@ final class DirectoryStateMachine {
         WireWriter small = new WireWriter().number(level).number(orderFloor).optional(archive, ArchiveLocation::write);
         if (level >= Build.FOURTH_LEVEL) {
             leaderZones.write(small);
+        }
+        if (level >= Build.FIFTH_LEVEL) {
+            archivePlace.write(small);
         }
         List<Era> restores = eras.all();
         List<Outcome> audit = outcomes.all();
@@ -135,6 +143,7 @@ final class DirectoryStateMachine {
         orderFloor = in.smallNumber();
         archive = in.optional(ArchiveLocation::read);
         leaderZones = level >= Build.FOURTH_LEVEL ? LeaderZones.read(in) : LeaderZones.NONE;
+        archivePlace = level >= Build.FIFTH_LEVEL ? ArchivePlace.read(in) : ArchivePlace.FIRST;
         eras = new Eras(in.list(Integer.MAX_VALUE, Era::read));
         for (int left = in.smallNumber(); left > 0; left--) {
             outcomes.add(Outcome.read(in));
@@ -333,6 +342,7 @@ final class DirectoryStateMachine {
                 level >= Build.FIFTH_LEVEL ? command.timeMillis() : 0);
         LeaderZones zonesAfter = leaderZones;
         ArchiveLocation archiveAfter = archive;
+        ArchivePlace placeAfter = archivePlace;
         Eras erasAfter = eras;
         try {
             for (Change change : command.changes()) {
@@ -368,7 +378,17 @@ final class DirectoryStateMachine {
                     case Change.Place c -> placed.place(c);
                     case Change.Recall c -> placed.recall(c);
                     case Change.RaiseLevel c -> raise(c, command, proofs);
-                    case Change.SetArchive c -> archiveAfter = c.location();
+                    case Change.SetArchive c -> {
+                        if (level >= Build.FIFTH_LEVEL) {
+                            placeAfter = placeAfter.after(archiveAfter, c.location(), index,
+                                    command.changes().stream().anyMatch(Change.BeginEra.class::isInstance));
+                        }
+                        archiveAfter = c.location();
+                    }
+                    case Change.EndArchiveMove c -> {
+                        require(c.location().isSamePlaceAs(archiveAfter), () -> "the archive is not " + c.location());
+                        placeAfter = placeAfter.arrived();
+                    }
                     case Change.BeginEra(Era era) -> {
                         // Anyone who has read the archive has this order, and could offer it to the old cluster.
                         require(era.term() == term && term > erasAfter.term(),
@@ -390,6 +410,7 @@ final class DirectoryStateMachine {
         accounted.commit();
         ruled.commit();
         leaderZones = zonesAfter;
+        archivePlace = placeAfter;
         archive = archiveAfter;
         if (erasAfter.term() != eras.term()) {
             lostOrdersBefore(index);

@@ -59,7 +59,7 @@ public final class LatestOrders {
             case Change.RemoveNode c -> Subject.alone("node " + c.node());
             case Change.RestoreNode c -> Subject.alone("node " + c.node());
             case Change.SetAddresses c -> c.nodes().stream().flatMap(node -> Subject.alone("address " + node.id()));
-            case Change.SetArchive _ -> Subject.alone("archive");
+            case Change.SetArchive _,Change.EndArchiveMove _ -> Subject.alone("archive");
             case Change.PreferLeaders _ -> Subject.alone("leaders");
             case Change.ResumeExpiry _ -> Subject.alone("expiry");
             // Each takes a name or a number that is used once, and nothing can end it before it exists.

@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.api.EraseOrder;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
@@ -35,6 +36,7 @@ import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.removals.Enforcer;
+import dev.hawser.engine.removals.PurgeLog;
 import dev.hawser.engine.removals.RemovalFlushes;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
@@ -61,6 +63,8 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.PurgeProgress;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.LostDisk;
@@ -102,6 +106,7 @@ public final class Engine {
     private final RollCallTree rollCalls;
     private final Archiver archiver;
     private final Enforcer enforcer;
+    private final PurgeLog purgeLog;
     private final Inbound inbound;
     private final Vouching vouching;
     private final RecoverySteps recoveries;
@@ -149,6 +154,7 @@ public final class Engine {
         Approvals approvals = new Approvals(shards,
                 then -> directoryReads.await(current -> then.accept(current && isCurrent())));
         enforcer = new Enforcer(shards, approvals);
+        purgeLog = new PurgeLog(loop, approvals);
         requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals,
                 new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
@@ -346,6 +352,14 @@ public final class Engine {
     /** It fails with {@link RequestRefusedException} if this replica cannot prove its answer as new as this call. */
     public CompletableFuture<RulesInForce> rulesInForce(int shard, Tenant tenant, long voidThrough) {
         return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, voidThrough, result));
+    }
+
+    public CompletableFuture<Void> commitPurge(int shard, PurgeRecord record, EraseOrder order) {
+        return atReplica(shard, (hosted, done) -> purgeLog.commit(hosted, record, order, done));
+    }
+
+    public CompletableFuture<PurgeProgress> purgeProgress(int shard) {
+        return atReplica(shard, purgeLog::read);
     }
 
     public CompletableFuture<ArchiveReport> archiveReport() {

@@ -31,6 +31,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.TimeMark;
@@ -106,6 +107,10 @@ public final class Samples {
                                         Removal.ofPrefix(new Id128(1, 2), "t", "s", 9, "by"),
                                         new EraseOrder(new byte[Key.NAME_BYTES], 3, new byte[Pass.SIGNATURE_BYTES])),
                                 new Message.Approval(0, 1, 2, new TimeMark(3, 4), batch.seal()),
+                                new Message.Approval(0, 1, 2,
+                                        new PurgeRecord(PurgeRecord.Stage.GONE, 3, new Id128(4, 5), 6, Hash.ZERO,
+                                                Hash.ZERO, Hash.ZERO),
+                                        batch.seal()),
                                 new Message.CommitRequest(5), new Message.CommitAnswer(5, 6),
                                 new Message.StandAside(batch.shard(), 2,
                                         boot.engine().replica(batch.shard()).incarnation()))));
@@ -216,6 +221,7 @@ public final class Samples {
                 new Change.Premise(directory.topology().asOrdered()), new Change.Recall(0, 1, List.of(2, 3)),
                 new Change.BeginEra(new Era(1L << 32, 33, List.of(Keys.spec(6)),
                         List.of(new Era.Cut(7, new Id128(8, 9), List.of(6))))),
+                new Change.EndArchiveMove(ArchiveLocation.folder("/archive")),
                 new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),
                 new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
                 new Change.AsOf(directory.position()),

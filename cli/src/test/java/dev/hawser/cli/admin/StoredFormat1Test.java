@@ -98,10 +98,10 @@ class StoredFormat1Test extends StoredClusterTest {
     void aNewerDataFolderIsRefusedAndLeftAsItIs() throws IOException {
         Path anchor = data(2).resolve("anchor");
         ByteBuffer label = ByteBuffer.wrap(Files.readAllBytes(anchor));
-        label.putInt(8, 5).putInt(124, Checksums.crc(label, 0, 124));
+        label.putInt(8, 6).putInt(124, Checksums.crc(label, 0, 124));
         Files.write(anchor, label.array());
 
-        String newer = "is in format 5, and this version of Hawser reads format 4";
+        String newer = "is in format 6, and this version of Hawser reads format 5";
         assertWillNotStart(2, newer);
         cluster.refused("verify --data " + data(2), newer);
         assertEquals(label, ByteBuffer.wrap(Files.readAllBytes(anchor)));

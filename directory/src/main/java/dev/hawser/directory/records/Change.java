@@ -150,6 +150,9 @@ public sealed interface Change {
     /** Names the archive. Whoever changes it has first copied the old one there. */
     record SetArchive(ArchiveLocation location) implements Change {}
 
+    /** Says that nothing more will be copied to the archive from where it was. Until then no removal is called gone. */
+    record EndArchiveMove(ArchiveLocation location) implements Change {}
+
     /** Has each shard led from the first of these zones in which it has a fit member. None ends that. */
     record PreferLeaders(LeaderZones zones) implements Change {}
 
@@ -198,6 +201,7 @@ public sealed interface Change {
             case EndOrders _ -> out.u8(14);
             case RaiseLevel c -> out.u8(15).number(c.level()).list(c.consents(), Seal::write);
             case SetArchive c -> c.location().write(out.u8(16));
+            case EndArchiveMove c -> c.location().write(out.u8(70));
             case BeginEra c -> c.era().write(out.u8(17));
             case SetAddresses c -> out.u8(24).list(c.nodes(), NodeSpec::write);
             case Premise c -> c.topology().write(out.u8(25));
@@ -239,6 +243,7 @@ public sealed interface Change {
             case 54 -> new ReleaseHold(in.string(), Id128.read(in));
             case 55 -> new ResumeExpiry();
             case 60 -> new AsOf(LogPosition.read(in));
+            case 70 -> new EndArchiveMove(ArchiveLocation.read(in));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -276,6 +281,7 @@ public sealed interface Change {
             case Remark c -> c.text();
             case RaiseLevel c -> "raise the level to " + c.level();
             case SetArchive c -> "set the archive to " + c.location();
+            case EndArchiveMove c -> "end the move of the archive to " + c.location();
             case BeginEra c -> "restore from the archive onto " + c.era().nodes().size() + " new nodes";
             case EndOrders _ -> "end this authority's orders";
             case Premise _,AsOf _ -> "if no other order came first";

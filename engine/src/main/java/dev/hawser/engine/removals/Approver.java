@@ -6,6 +6,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import java.util.function.Consumer;
 
@@ -26,10 +27,10 @@ final class Approver {
         this.directoryReads = directoryReads;
     }
 
-    /** A removal is judged only by a directory that is as new as the request, so a withdrawn right or rule is known. */
+    /** A removal or a purge is judged only by a directory that is as new as the request, so a withdrawn right or rule is known. */
     void consider(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
             Consumer<Reply.Failure> refused) {
-        if (!(request.ruling() instanceof Removal)) {
+        if (!(request.ruling() instanceof Removal || request.ruling() instanceof PurgeRecord)) {
             judge(shard, request, approved, refused);
         } else if (waiting == MOST_WAITING) {
             refused.accept(IN_DOUBT);

@@ -10,10 +10,12 @@ import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
@@ -49,6 +51,8 @@ final class Objections {
             return NOT_ORDERED;
         } else if (ruling instanceof TimeMark mark) {
             return isTrue(mark) ? null : OTHER_TIME;
+        } else if (ruling instanceof PurgeRecord record) {
+            return to(record, order);
         } else if (tenant == null || !tenant.id().equals(ruling.tenantId()) || !tenant.shards().contains(shard.id)) {
             return NOT_ORDERED;
         }
@@ -61,6 +65,27 @@ final class Objections {
                 ? rules.holds().stream().anyMatch(held -> held.on(tenant).equals(hold))
                 : rules.released().contains(hold.id());
         return ordered ? null : NOT_ORDERED;
+    }
+
+    /** Only the admin knows whether it is true. Its signature is of no use in another history, or at another place. */
+    private Reply.@Nullable Failure to(PurgeRecord record, @Nullable EraseOrder order) {
+        Credential signer = order == null
+                ? null
+                : directory.signer(order.name(),
+                        WireReader.whole(record.digest(order, directory.cluster(), shard.id), Hash::read),
+                        order.signature(), nowMillis);
+        boolean isGone = record.stage() == PurgeRecord.Stage.GONE;
+        if (directory.level() < Build.FIFTH_LEVEL || signer == null || !signer.admin()) {
+            return NOT_ORDERED;
+        } else if (record.era() != directory.eras().term() >>> Era.TERM_BITS
+                || !record.history().equals(shard.replica.log().committedHistory().id())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the shard has been recovered since the purge began");
+        } else if (!record.place().equals(directory.archivePlace()) || (isGone && directory.isArchiveMoving())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the archive has moved since the purge began");
+        }
+        return record.swept() > (isGone ? rulings.purgedThrough(PurgeRecord.Stage.BEGUN) : shard.committed())
+                ? Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica has not come so far")
+                : null;
     }
 
     private boolean isTrue(TimeMark mark) {

@@ -6,7 +6,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** A decision about which events one shard keeps. */
-public sealed interface Ruling permits Removal, Hold, TimeMark {
+public sealed interface Ruling permits Removal, Hold, TimeMark, PurgeRecord {
     Id128 tenantId();
 
     String tenant();
@@ -15,7 +15,7 @@ public sealed interface Ruling permits Removal, Hold, TimeMark {
     WireWriter write(WireWriter out);
 
     static boolean isKind(int kind) {
-        return kind == Removal.KIND || kind == Hold.KIND || kind == TimeMark.KIND;
+        return kind == Removal.KIND || kind == Hold.KIND || kind == TimeMark.KIND || kind == PurgeRecord.KIND;
     }
 
     static Ruling read(WireReader in) {
@@ -27,6 +27,7 @@ public sealed interface Ruling permits Removal, Hold, TimeMark {
             case Removal.KIND -> Removal.readFields(in);
             case Hold.KIND -> Hold.readFields(in);
             case TimeMark.KIND -> TimeMark.readFields(in);
+            case PurgeRecord.KIND -> PurgeRecord.readFields(in);
             default -> throw new MalformedException("not a ruling");
         };
     }

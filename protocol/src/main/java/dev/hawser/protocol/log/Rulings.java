@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastRemoval the index of the newest removal of any scope, or 0
  * @param lastHold the index of the newest entry that placed or released a hold, or 0
- * @param byTenant each tenant's deletion, its furthest expiry of each prefix, and its holds in force
+ * @param byTenant each tenant's deletion, its furthest expiry of each prefix, and its holds in force. Under
+ *     {@link PurgeRecord#OWNER}, the furthest record of each stage.
  */
 public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant, TimeMarks times) {
     public static final Rulings NONE = new Rulings(0, 0, Map.of(), TimeMarks.NONE);
@@ -29,6 +30,8 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
     public Rulings with(long index, Ruling ruling) {
         if (index <= Math.max(Math.max(lastRemoval, lastHold), times.lastIndex())) {
             return this;
+        } else if (ruling instanceof PurgeRecord record) {
+            return withPurge(index, record);
         } else if (ruling instanceof TimeMark mark) {
             return new Rulings(lastRemoval, lastHold, byTenant, times.with(index, mark));
         } else if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
@@ -46,6 +49,38 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
         return ruling instanceof Removal
                 ? new Rulings(index, lastHold, Map.copyOf(next), times)
                 : new Rulings(lastRemoval, index, Map.copyOf(next), times);
+    }
+
+    private Rulings withPurge(long index, PurgeRecord record) {
+        List<Standing> kept = new ArrayList<>(of(PurgeRecord.OWNER));
+        if (record.swept() < purgedThrough(record.stage()) || kept.stream().anyMatch(old -> old.index >= index)) {
+            return this;
+        }
+        kept.removeIf(old -> old.ruling.equals(purge(record.stage())));
+        kept.add(new Standing(index, record));
+        Map<Id128, List<Standing>> next = new HashMap<>(byTenant);
+        next.put(PurgeRecord.OWNER, List.copyOf(kept));
+        return new Rulings(lastRemoval, lastHold, Map.copyOf(next), times);
+    }
+
+    /** The newest of the records of this stage that reach furthest. */
+    public @Nullable PurgeRecord purge(PurgeRecord.Stage stage) {
+        for (Standing standing : of(PurgeRecord.OWNER)) {
+            if (standing.ruling instanceof PurgeRecord record && record.stage() == stage) {
+                return record;
+            }
+        }
+        return null;
+    }
+
+    /** How far that one reaches, or 0. */
+    public long purgedThrough(PurgeRecord.Stage stage) {
+        PurgeRecord record = purge(stage);
+        return record == null ? 0 : record.swept();
+    }
+
+    public boolean hasPurges() {
+        return !of(PurgeRecord.OWNER).isEmpty();
     }
 
     /** Whether this ruling would change nothing. It is always false for a stream's removal. */

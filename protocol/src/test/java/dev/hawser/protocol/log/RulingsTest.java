@@ -69,8 +69,23 @@ class RulingsTest {
     }
 
     @Test
+    void aSlowPurgesRecordDoesNotLowerALaterOnes() {
+        Rulings rulings = Rulings.NONE.with(10, purge(PurgeRecord.Stage.BEGUN, 9))
+                .with(11, purge(PurgeRecord.Stage.BEGUN, 5)).with(12, purge(PurgeRecord.Stage.GONE, 5));
+        assertEquals(9, rulings.purgedThrough(PurgeRecord.Stage.BEGUN));
+        assertEquals(5, rulings.purgedThrough(PurgeRecord.Stage.GONE));
+        assertEquals(rulings, rulings.with(10, purge(PurgeRecord.Stage.BEGUN, 9)));
+        assertEquals(rulings, WireReader.whole(rulings.write(new WireWriter()).toBytes(), Rulings::read));
+    }
+
+    private static PurgeRecord purge(PurgeRecord.Stage stage, long swept) {
+        return new PurgeRecord(stage, 0, Id128.ZERO, swept, Hash.ZERO, Hash.ZERO, Hash.ZERO);
+    }
+
+    @Test
     void bothReadersOfAnEntryGiveItsRulingAndHash() {
-        for (Ruling ruling : List.of(ERASURE, DELETION, expiry("a", 3), HOLD, HOLD.released())) {
+        for (Ruling ruling : List.of(ERASURE, DELETION, expiry("a", 3), HOLD, HOLD.released(),
+                purge(PurgeRecord.Stage.GONE, 2))) {
             Entry entry = new Entry(Hash.ZERO, 0, 1, 4, Hash.ZERO, new RulingEntry(ruling, 7, 1, List.of()));
             WireWriter out = new WireWriter();
             entry.write(out);

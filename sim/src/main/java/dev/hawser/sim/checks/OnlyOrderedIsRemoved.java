@@ -9,6 +9,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
@@ -111,6 +112,7 @@ final class OnlyOrderedIsRemoved extends Check {
             case Hold hold -> rules.released().contains(hold.id())
                     || (hold.held() && rules.holds().stream().anyMatch(held -> held.id().equals(hold.id())));
             case TimeMark _ -> true;
+            case PurgeRecord record -> world.purgeOrders.contains(record);
         };
     }
 

@@ -13,6 +13,7 @@ import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.restore.Restored;
 import dev.hawser.restore.Seed;
 import dev.hawser.storage.StoreSettings;
@@ -23,10 +24,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +47,8 @@ public final class World {
     public final Keys keys;
     public final Network network;
     public final History history;
+    /** What admins have signed. */
+    public final Set<PurgeRecord> purgeOrders = new HashSet<>();
     /** For the nodes that start from now on. */
     public long localRetentionBytes;
     /** The store that every node reaches, once the directory names an archive. */

@@ -6,6 +6,8 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
@@ -122,6 +124,9 @@ public final class LogStore implements Store {
     @Override
     public void append(SealedBatch batch) {
         needFormat4If(batch.entries().stream().anyMatch(entry -> entry.body().hasFormat4Events()));
+        if (batch.first().body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord) {
+            log.needFormat5();
+        }
         recordWriter.append(batch);
     }
 
@@ -134,7 +139,7 @@ public final class LogStore implements Store {
     /** An earlier release must refuse the folder, since it would take such an entry for damage. */
     private void needFormat4If(boolean needed) {
         if (needed) {
-            log.needNewestFormat();
+            log.needFormat4();
         }
     }
 
@@ -173,6 +178,9 @@ public final class LogStore implements Store {
 
     @Override
     public void rebase(StoredBase base) {
+        if (base.base().rulings().hasPurges()) {
+            log.needFormat5();
+        }
         recordWriter.rebase(base);
     }
 
@@ -220,7 +228,7 @@ public final class LogStore implements Store {
 
     @Override
     public void expectRecoveries() {
-        log.needNewestFormat();
+        log.needFormat4();
     }
 
     @Override

@@ -23,7 +23,9 @@ record FileHeader(FolderIdentity identity, long fileBytes, long end, int records
     /** With bases and fences. Only the anchor says so. */
     static final int WITH_BASES = 3;
     /** With a recovery in a hard state or a control entry. Likewise. */
-    static final int NEWEST_FORMAT = 4;
+    static final int WITH_RECOVERIES = 4;
+    /** With a purge's record, in an entry or a base. Likewise. */
+    static final int NEWEST_FORMAT = 5;
     static final int BYTES = 128;
     private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
     private static final int CHECK_AT = BYTES - Integer.BYTES;

@@ -45,7 +45,12 @@ public final class Log {
     }
 
     /** Call it before adding a record that holds a recovery, sections or an event's time. */
-    public void needNewestFormat() {
+    public void needFormat4() {
+        files.durableMark.needFormat(FileHeader.WITH_RECOVERIES);
+    }
+
+    /** The same for what level 5 adds. */
+    public void needFormat5() {
         files.durableMark.needFormat(FileHeader.NEWEST_FORMAT);
     }
 

@@ -1,0 +1,37 @@
+package dev.hawser.directory;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.crypto.Hash;
+import org.junit.jupiter.api.Test;
+
+class ArchivePlaceTest {
+    private static final ArchiveLocation OLD = ArchiveLocation.folder("/old");
+    private static final ArchiveLocation NEW = ArchiveLocation.folder("/new");
+
+    private final TestCluster cluster = new TestCluster(5, 3, 4);
+
+    @Test
+    void aMoveLastsUntilItIsEndedAndAWayBackIsAnotherPlace() {
+        cluster.raise(Build.FIFTH_LEVEL);
+        assertNull(cluster.run(new Change.SetArchive(OLD)));
+        Hash first = cluster.directory.archivePlace();
+        assertFalse(cluster.directory.isArchiveMoving());
+
+        assertNull(cluster.run(new Change.SetArchive(NEW)));
+        assertNull(cluster.run(new Change.SetArchive(NEW)));
+        assertNotNull(cluster.run(new Change.EndArchiveMove(OLD)));
+        assertTrue(cluster.directory.isArchiveMoving());
+        assertNull(cluster.run(new Change.EndArchiveMove(NEW)));
+        assertFalse(cluster.directory.isArchiveMoving());
+
+        assertNull(cluster.run(new Change.SetArchive(OLD)));
+        assertNotEquals(first, cluster.directory.archivePlace());
+    }
+}

@@ -1,0 +1,72 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.api.EraseOrder;
+import dev.hawser.api.Key;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * How far the purges of a shard have come. An admin's key orders it. From level 5.
+ *
+ * @param era and {@code history}: where the purge made its plan. No member approves it in any other.
+ * @param swept the last entry of the base whose removals it is about, or 0
+ * @param base the digest of the newest base that the purge went by
+ * @param place of the archive, as the directory names it
+ * @param manifest the digest of the list of the editions that stand; zero unless it is gone
+ */
+public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash base, Hash place,
+        Hash manifest) implements Ruling {
+    /** To every tenant, it is a neighbour's entry. */
+    public static final Id128 OWNER = new Id128(0, 2);
+
+    static final int KIND = 11;
+
+    public enum Stage {
+        /** Objects of the volumes through {@code swept} may be deleted, so nothing may write them again or go on from before. */
+        BEGUN,
+        /** What was removed through {@code swept} has left every node and that place. */
+        GONE
+    }
+
+    /** What an admin's key signs. */
+    public byte[] digest(EraseOrder order, Hash cluster, int shard) {
+        return order.digestOfPurge(write(Shards.write(shard, cluster.write(new WireWriter()))).toBytes());
+    }
+
+    public EraseOrder signed(Key key, Hash cluster, int shard) {
+        EraseOrder blank = EraseOrder.blank(key, 0);
+        return new EraseOrder(blank.name(), blank.timeMillis(),
+                SigningKey.fromSeed(key.seed()).sign(WireReader.whole(digest(blank, cluster, shard), Hash::read)));
+    }
+
+    @Override
+    public Id128 tenantId() {
+        return OWNER;
+    }
+
+    @Override
+    public String tenant() {
+        return "";
+    }
+
+    @Override
+    public WireWriter write(WireWriter out) {
+        return manifest.write(
+                place.write(base.write(history.write(out.u8(KIND).u8(stage.ordinal()).number(era)).number(swept))));
+    }
+
+    public static PurgeRecord read(WireReader in) {
+        WireReader.require(in.u8() == KIND, "not a purge's record");
+        return readFields(in);
+    }
+
+    static PurgeRecord readFields(WireReader in) {
+        return new PurgeRecord(in.choice(List.of(Stage.values())), in.number(), Id128.read(in), in.number(),
+                Hash.read(in), Hash.read(in), Hash.read(in));
+    }
+}
