@@ -164,7 +164,7 @@ public final class AdminClient {
         return callEach(nodes, operation, new byte[0], decode);
     }
 
-    <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation, byte[] body,
+    public <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation, byte[] body,
             Function<byte[], T> decode) {
         var ask = askEach(nodes, operation, body, this::patience);
         return Answers.of(nodes, node -> ask.apply(node).thenApply(decode));

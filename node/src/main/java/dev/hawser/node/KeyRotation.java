@@ -4,11 +4,13 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Challenges;
 import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.Fingerprint;
 import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
+import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
@@ -24,11 +26,13 @@ import dev.hawser.node.keys.RelayGuard;
 import dev.hawser.node.operations.Operations;
 import dev.hawser.node.peers.PeerLinks;
 import dev.hawser.node.runtime.Alarms;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -100,10 +104,14 @@ final class KeyRotation {
     }
 
     void register(Operations operations) {
-        operations.registerForAdmins("next-keys", (_, _) -> {
+        SigningKey ofThisStart = newFingerprint();
+        operations.registerForAdmins(Fingerprint.CALL,
+                (_, call) -> new Reply.Result(Fingerprint.sign(ofThisStart, call.body(), new byte[0])));
+        operations.registerForAdmins("next-keys", (_, call) -> {
             IssuedKey inUse = keys.current().issued();
+            byte[] request = new KeyRequest(keys.next(), HttpsNames.of(inUse).isEmpty() ? null : inUse).encode();
             return new Reply.Result(
-                    new KeyRequest(keys.next(), HttpsNames.of(inUse).isEmpty() ? null : inUse).encode());
+                    call.body().length == 0 ? request : Fingerprint.sign(ofThisStart, call.body(), request));
         });
         operations.registerForAdmins(AdminClient.KEY_IN_USE,
                 (_, _) -> new Reply.Result(keys.current().issued().encode()));
@@ -120,6 +128,17 @@ final class KeyRotation {
                     ? operations.callAsAdmin(warrant.operation(), warrant.body())
                     : Reply.Failure.of(ErrorCode.FORBIDDEN, "that is not signed by this cluster's newest authority");
         });
+    }
+
+    private SigningKey newFingerprint() {
+        SigningKey key = SigningKey.generate(new SecureRandom());
+        String line = new Fingerprint(node, key.publicKey()).line();
+        try {
+            PrivateFiles.replace(parts.config().bundle().fingerprint(), line + "\n");
+        } catch (IOException e) {
+            alarms.log("cannot write the bundle's `fingerprint` file, whose line would be: " + line);
+        }
+        return key;
     }
 
     @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.

@@ -23,17 +23,22 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.Der;
 import dev.hawser.wire.WireReader;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code keys enrol}. */
-@Command(description = "Give a new key straight to a running node that has only a retired one. It needs no quorum. The retired key is all that identifies the node, so be sure that its address is still your machine's.")
+@Command(description = "Give a new key straight to a running node that has only a retired one. It needs no quorum. A retired key proves nothing, so the node must also have the fingerprint that you read on its machine.")
 public final class KeysEnrol extends AdminCommand {
     record Enrolled(int node, int keyEpoch) {}
 
     @Option(names = "--node", paramLabel = "N", required = true, description = "The node.")
     private int node;
+
+    @Option(names = "--fingerprints", paramLabel = "FILE", description = Fingerprints.HELP)
+    private @Nullable Path fingerprintsFile;
 
     private boolean knowsCredential = true;
 
@@ -50,7 +55,9 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            KeyRequest next = KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0]));
+            Fingerprints fingerprints = new Fingerprints(fingerprintsFile, profilePath());
+            KeyRequest next = KeyRequest.decode(fingerprints.open(node,
+                    ask(admin, topology, client, AdminClient.NEXT_KEYS, fingerprints.challenge())));
             List<String> names = HttpsNames.approved(topology, node, next.inUse());
             NodeStatus report = WireReader.leading(ask(admin, topology, client, AdminClient.STATUS, new byte[0]),
                     NodeStatus::read);

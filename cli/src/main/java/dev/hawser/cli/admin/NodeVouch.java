@@ -8,6 +8,7 @@ import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.Fingerprint;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.CliException;
@@ -19,6 +20,7 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,8 +47,11 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--put-back", description = "With --accept-loss: every data folder has been put back from a copy, so recover every shard, even if that brings back revoked credentials. It needs no nodes.")
     private boolean putBack;
 
-    @Option(names = "--old-keys", description = "With --put-back: the nodes' keys were put back too, and have been retired since. Believe them for this run, and then rotate them. Make sure first that only your nodes answer at their addresses.")
+    @Option(names = "--old-keys", description = "With --put-back: the nodes' keys were put back too, and have been retired since. Take them for this run from nodes that have their fingerprints, and then rotate them.")
     private boolean oldKeys;
+
+    @Option(names = "--fingerprints", paramLabel = "FILE", description = "With --old-keys. " + Fingerprints.HELP)
+    private @Nullable Path fingerprintsFile;
 
     @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. It may be repeated.")
     private List<Integer> from = new ArrayList<>();
@@ -74,6 +80,7 @@ public final class NodeVouch extends AdminCommand {
                     "--gone, --without-roster, --put-back, --from and --dry-run go with --accept-loss");
         }
         requireUsage(putBack || !oldKeys, "--old-keys goes with --put-back");
+        requireUsage(oldKeys || fingerprintsFile == null, "--fingerprints goes with --old-keys");
         if (nodes.isEmpty() && !putBack) {
             throw CliException.usage("name one or more nodes");
         }
@@ -96,7 +103,7 @@ public final class NodeVouch extends AdminCommand {
                         throw CliException.failed("node " + node + " is running, so leave out `--gone " + node + "`");
                     });
             if (oldKeys) {
-                onOldKeys(admin, status).forEach(node -> report(status, node));
+                requireOurs(admin, status);
             }
             acceptLoss(admin, status, new TreeSet<>(putBack ? status.reports().keySet() : nodes));
             if (oldKeys && !dryRun) {
@@ -119,6 +126,20 @@ public final class NodeVouch extends AdminCommand {
                 .toList();
     }
 
+    private void requireOurs(Admin admin, ClusterStatus status) {
+        List<Integer> old = onOldKeys(admin, status);
+        old.forEach(node -> report(status, node));
+        Set<Integer> shown = fingerprints().ask(admin, old, Fingerprint.CALL).keySet();
+        List<Integer> silent = old.stream().filter(node -> !shown.contains(node)).toList();
+        if (!silent.isEmpty()) {
+            throw CliException.failed(Names.nodes(silent) + " did not show a fingerprint in time; run this again");
+        }
+    }
+
+    private Fingerprints fingerprints() {
+        return new Fingerprints(fingerprintsFile, profilePath());
+    }
+
     /** So no profile has to forget a retirement. */
     private void repeatRotations(Admin admin) throws InterruptedException {
         Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
@@ -128,7 +149,7 @@ public final class NodeVouch extends AdminCommand {
             if (due.isEmpty()) {
                 return;
             }
-            Rotation rotation = new Rotation(admin, admin.authority(), Set.copyOf(gone));
+            Rotation rotation = new Rotation(admin, admin.authority(), Set.copyOf(gone), fingerprints());
             rotation.start(status, due);
             if (!rotation.await(deadline, terminal()).none()) {
                 throw CliException

@@ -55,6 +55,7 @@ final class Rotation {
     private final Admin admin;
     private final Authority authority;
     private final Set<Integer> gone;
+    private final @Nullable Fingerprints fingerprints;
     /** The rank that each node's floor must reach. */
     private final Map<Integer, Long> goals = new TreeMap<>();
     private final Set<Integer> unissued = new TreeSet<>();
@@ -63,11 +64,15 @@ final class Rotation {
     private @Nullable Retirement retirement;
 
     Rotation(Admin admin, Authority authority) {
-        this(admin, authority, Set.of());
+        this(admin, authority, Set.of(), null);
     }
 
-    /** @param gone the nodes that by the operator's word will never run again, and so need not hear of it */
-    Rotation(Admin admin, Authority authority, Set<Integer> gone) {
+    /**
+     * @param gone the nodes that by the operator's word will never run again, and so need not hear of it
+     * @param fingerprints needed if the session believes retired keys
+     */
+    Rotation(Admin admin, Authority authority, Set<Integer> gone, @Nullable Fingerprints fingerprints) {
+        this.fingerprints = fingerprints;
         this.admin = admin;
         this.authority = authority;
         this.gone = gone;
@@ -132,9 +137,12 @@ final class Rotation {
 
     /** Signs a new key for each of the nodes that answers, and orders nothing. */
     List<IssuedKey> sign(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
-        Map<Integer, KeyRequest> next = Admin.await(admin.calls().callEach(
-                withProvenFloors(status.topology(), nodes.stream().filter(status.reports()::containsKey).toList()),
-                AdminClient.NEXT_KEYS, KeyRequest::decode)).given();
+        List<Integer> asked = withProvenFloors(status.topology(),
+                nodes.stream().filter(status.reports()::containsKey).toList());
+        Map<Integer, KeyRequest> next = fingerprints != null
+                ? fingerprints.ask(admin, asked, AdminClient.NEXT_KEYS).entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, signed -> KeyRequest.decode(signed.getValue())))
+                : Admin.await(admin.calls().callEach(asked, AdminClient.NEXT_KEYS, KeyRequest::decode)).given();
         List<IssuedKey> keys = new ArrayList<>();
         new TreeMap<>(next).forEach((id, request) -> Stream
                 .ofNullable(issue(admin, authority, status.topology().node(id),

@@ -36,6 +36,7 @@ class PutBackKeysTest {
             cluster.ok("keys rotate --all");
             cluster.ok("keys rotate --node 2");
             Path service = Files.copy(cluster.profile, dir.resolve("service.profile"));
+            Files.copy(cluster.bundle(3).resolve("fingerprint"), dir.resolve("third-before"));
             putBack(cluster, all);
 
             cluster.start(1, 2);
@@ -45,6 +46,11 @@ class PutBackKeysTest {
             cluster.await("all answer", () -> cluster.run(PUT_BACK + " --old-keys --dry-run").exit() == 0);
             cluster.refused(PUT_BACK, "shows a retired key");
 
+            Path others = Files.writeString(dir.resolve("others"),
+                    Files.readString(cluster.bundle(1).resolve("fingerprint"))
+                            + Files.readString(cluster.bundle(2).resolve("fingerprint"))
+                            + Files.readString(dir.resolve("third-before")));
+            cluster.refused(PUT_BACK + " --old-keys --fingerprints " + others, "node 3 does not have the fingerprint");
             cluster.ok(PUT_BACK + " --old-keys");
             cluster.ok("trust refresh " + service);
             assertEquals("7", cluster.run(service, new byte[0], "read acme account --raw").out());

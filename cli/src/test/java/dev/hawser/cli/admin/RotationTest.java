@@ -63,6 +63,29 @@ class RotationTest {
     }
 
     @Test
+    void aThiefWhoAnswersAtARevokedNodesAddressIsNotEnrolled() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            Path own = cluster.bundle(3).resolve("fingerprint");
+            String ours = Files.readString(own);
+            cluster.ok("keys revoke --node 3");
+            // Any other process with the same files stands for the thief's.
+            cluster.stop(3);
+            cluster.start(3);
+            String other = Files.readString(own);
+            Files.writeString(own, ours);
+            cluster.awaitSaying("hawser keys enrol --node 3");
+            cluster.refused("keys enrol --node 3", "does not have the fingerprint");
+            Files.delete(own);
+            cluster.refused("keys enrol --node 3", "cannot show that node 3 is yours");
+            Path saved = Files.writeString(dir.resolve("fingerprints.txt"), "3 0123");
+            cluster.refused("keys enrol --node 3 --fingerprints " + saved, "64 hexadecimal digits");
+            Files.writeString(saved, "\uFEFF" + ours.strip() + "\r\n\r\n" + other.strip() + " \r\n");
+            cluster.ok("keys enrol --node 3 --fingerprints " + saved);
+            cluster.awaitSaying("is healthy");
+        }
+    }
+
+    @Test
     void anAuthorityRotationResumesWithTheSecretItSaved() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
             Path oldCopy = Files.copy(cluster.profile, dir.resolve("old.profile"));

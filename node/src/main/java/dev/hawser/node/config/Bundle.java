@@ -149,6 +149,11 @@ public record Bundle(Path folder) {
         return folder.resolve("started");
     }
 
+    /** The running node's {@link dev.hawser.admin.pki.Fingerprint}. */
+    public Path fingerprint() {
+        return folder.resolve("fingerprint");
+    }
+
     /** See {@link StartCounts}. */
     public Path starts() {
         return folder.resolve("starts");

@@ -57,6 +57,7 @@ public enum Domain {
     SECTIONS("hw4.sections"),
     RULING("hw4.ruling"),
     APPROVAL("hw4.approval"),
+    KEY_OFFER("hw5.key-offer"),
     CHECKED("hw1.checked");
     // @formatter:on
 
