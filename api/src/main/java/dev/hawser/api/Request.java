@@ -369,7 +369,8 @@ public sealed interface Request {
                 "rules", "rules-of-tenant", "rules-in-force", "directory-present",
                 "removals", "access",
                 "credentials",
-                "audit", "next-keys", "fingerprint", "level-consent", "peer-hints", "bundle-memory", "old-removal", "recovery-copies",
+                "audit", "next-keys", "fingerprint", "level-consent", "peer-hints", "bundle-memory", "old-removal",
+                "recovery-copies",
                 "recovery-directory", "recovery-directory-lacks", "recovery-node-orders", "wipe", "gone-through",
                 "drop-caches", RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",

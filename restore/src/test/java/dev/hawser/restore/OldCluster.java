@@ -9,6 +9,7 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryPacks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Recipe;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
@@ -246,7 +247,7 @@ final class OldCluster {
                 volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
             }
             Base base = BaseBuilder.writing(objects, previous, volume.upload(objects, random.nextLong()),
-                    (_, _) -> true, new VolumeBuffer()).build();
+                    new Recipe(false, true), (_, _) -> true, new VolumeBuffer()).build();
             ArchiveStatement statement = new ArchiveStatement(shard, generation, base.previous(), base.end(),
                     base.digest());
             catalog.put(new ArchiveCertificate(statement, seals(statement.digest(cluster))), random);

@@ -43,14 +43,14 @@ public final class BaseBuilder {
     private final PageWriter pages;
     private final VolumeRows rows;
     private final long sweptBefore;
+    private final Recipe recipe;
     /** Returns whether the volume has been read. Null from then on. */
     private @Nullable BooleanSupplier scan;
     private @Nullable TableUpdate index;
     private @Nullable TableUpdate heads;
-    private boolean sweeps;
     private @Nullable IdSweep sweep;
 
-    private BaseBuilder(ShardObjects objects, @Nullable Base previous, StoredVolume volume,
+    private BaseBuilder(ShardObjects objects, @Nullable Base previous, StoredVolume volume, Recipe wanted,
             BiPredicate<Seal, Hash> verifies, boolean uploads, VolumeBuffer buffer) {
         if (previous != null && previous.isByTenant() && !volume.isByTenant()) {
             throw StoreException.wrong(objects.name(volume.id()),
@@ -59,32 +59,27 @@ public final class BaseBuilder {
         this.objects = objects;
         this.previous = previous;
         this.volume = volume;
+        recipe = volume.isByTenant() ? wanted.after(previous) : new Recipe(false, false);
         sweptBefore = previous == null ? 0 : previous.sweptThrough();
         pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads,
                 buffer.tables);
-        rows = new VolumeRows(objects, previous, verifies, buffer);
+        rows = new VolumeRows(objects, previous, recipe.isOfFifthLevel(), verifies, buffer);
         scan = volume.isByTenant()
                 ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;
     }
 
     /** For the leader that has uploaded the volume. */
-    public static BaseBuilder writing(ShardObjects objects, @Nullable Base previous, StoredVolume volume,
+    public static BaseBuilder writing(ShardObjects objects, @Nullable Base previous, StoredVolume volume, Recipe recipe,
             BiPredicate<Seal, Hash> verifies, VolumeBuffer buffer) {
-        return new BaseBuilder(objects, previous, volume, verifies, true, buffer);
+        return new BaseBuilder(objects, previous, volume, recipe, verifies, true, buffer);
     }
 
-    /** Takes only where the volume lies from {@code claimed}. The caller compares the result with it. */
+    /** Takes only the recipe, and where the volume lies, from {@code claimed}. The caller compares the result with it. */
     public static BaseBuilder checking(ShardObjects objects, @Nullable Base previous, Base claimed,
             BiPredicate<Seal, Hash> verifies, VolumeBuffer buffer) {
-        return new BaseBuilder(objects, previous, StoredVolume.of(claimed), verifies, false, buffer)
-                .sweeping(claimed.isSwept());
-    }
-
-    /** Says whether to write all heads anew, without the ids of removed events, if there have been removals since that was last done. */
-    public BaseBuilder sweeping(boolean wanted) {
-        sweeps = wanted;
-        return this;
+        return new BaseBuilder(objects, previous, StoredVolume.of(claimed), Recipe.of(claimed), verifies, false,
+                buffer);
     }
 
     /** Returns the base once it is complete. */
@@ -127,7 +122,7 @@ public final class BaseBuilder {
 
     /** Returns null if it needs another step. */
     private @Nullable TableUpdate beginHeads(List<Table> before) {
-        if (!sweeps || rows.rulings.lastRemoval() <= sweptBefore) {
+        if (!recipe.sweeps() || rows.rulings.lastRemoval() <= sweptBefore) {
             return update(HEADS, AT_ONCE, before, List.of(), rows.heads());
         } else if (sweep == null) {
             sweep = new IdSweep(pages.reader(), before, rows.heads(), rows.rulings, sweptBefore);
@@ -150,7 +145,7 @@ public final class BaseBuilder {
                 ? null
                 : new TenantLayout(previous == null ? 0 : previous.logOrderThrough(),
                         Stream.concat(volume.objects().stream(), pages.written().stream()).toList(), volume.owners(),
-                        updated.longMerges(), sweep == null ? sweptBefore : rows.end.index());
+                        updated.longMerges(), sweep == null ? sweptBefore : rows.end.index(), recipe.isOfFifthLevel());
         Base base = new Base(objects.shard(), previous == null ? Hash.ZERO : previous.digest(), volume.attempt(),
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,

@@ -207,7 +207,8 @@ final class TenantScan {
             }
             usage = name.startsWith(Limits.RESERVED_PREFIX) ? usage : usage.plus(new Usage(keys.size(), size));
         }
-        addToSpan(layout.tenantId(), new TenantRow(index, index, usage, leastMillis, greatestMillis));
+        TenantRow row = new TenantRow(index, index, usage, leastMillis, greatestMillis);
+        addToSpan(layout.tenantId(), rows.isOfFifthLevel ? row.blurredAround(layout.timeMillis()) : row);
         rows.timeMillis = index == lastWithEvents ? layout.timeMillis() : rows.timeMillis;
     }
 

@@ -36,6 +36,7 @@ final class VolumeRows {
     /** One for each section. The count of a table's rows decides its merges, so those of a stream are combined first. */
     private final RowBuffer sectionHeads;
     private final WireWriter value = new WireWriter();
+    final boolean isOfFifthLevel;
     LogPosition end;
     @Nullable
     SignedHead tip;
@@ -45,12 +46,14 @@ final class VolumeRows {
     long events;
     long timeMillis;
 
-    VolumeRows(ShardObjects objects, @Nullable Base previous, BiPredicate<Seal, Hash> verifies, VolumeBuffer buffer) {
+    VolumeRows(ShardObjects objects, @Nullable Base previous, boolean isOfFifthLevel, BiPredicate<Seal, Hash> verifies,
+            VolumeBuffer buffer) {
         indexRows = buffer.indexRows;
         headRows = buffer.headRows;
         sectionHeads = buffer.sectionHeads;
         List.of(indexRows, headRows, sectionHeads).forEach(RowBuffer::clear);
         this.verifies = verifies;
+        this.isOfFifthLevel = isOfFifthLevel;
         end = previous == null ? LogPosition.origin(objects.cluster(), objects.shard()) : previous.end();
         control = previous == null ? null : previous.control();
         rulings = previous == null ? Rulings.NONE : previous.rulings();
@@ -89,6 +92,10 @@ final class VolumeRows {
         rulings = rulings.with(index, ruling);
         if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
             addHead(UnsequencedAppend.streamKey(removal.tenantId(), removal.name()), StreamHead.erasedAt(index));
+            if (isOfFifthLevel) {
+                // It may have had no event to name it.
+                addName(removal.tenantId(), removal.name());
+            }
         }
     }
 

@@ -27,11 +27,6 @@ public sealed interface Volume permits LogOrderVolume, TenantVolume {
     /** Names its objects, unless that name is spoilt. It follows from the content, so that a lost base can be made again. */
     long usualAttempt(Hash previousBase);
 
-    /** The same if the base may be swept, since its heads are then other bytes. */
-    default long usualAttempt(Hash previousBase, boolean sweeps) {
-        return usualAttempt(previousBase) ^ (sweeps ? 1 : 0);
-    }
-
     /**
      * Returns null until all is uploaded. Whether the store has it shows when its base is made.
      *

@@ -77,7 +77,7 @@ final class RemovingShard {
         ShardPurge purge = new ShardPurge(new ShardObjects(store, CLUSTER, SHARD), shredder);
         Base swept = BaseBuilder.writing(shard.objects, shard.base,
                 shard.volume(true, 0, () -> null).upload(shard.objects, shard.random.nextLong()),
-                (_, _) -> true, new VolumeBuffer()).sweeping(true).build();
+                new Recipe(true, true), (_, _) -> true, new VolumeBuffer()).build();
         shard.base = swept;
         return drops -> purge.run(swept, (_, _) -> true, drops ? _ -> null : ShardPurge.Consent.WITHHELD);
     }

@@ -43,6 +43,7 @@ import java.util.stream.Stream;
 final class SampleShard {
     static final Hash CLUSTER = new Hash(1, 2, 3, 4);
     static final int SHARD = 3;
+    Recipe recipe = new Recipe(false, true);
 
     final SplittableRandom random = new SplittableRandom(1);
     final MemoryStore memory = new MemoryStore();
@@ -119,7 +120,7 @@ final class SampleShard {
     }
 
     void build(StoredVolume stored) {
-        base = BaseBuilder.writing(objects, base, stored, (_, _) -> true, new VolumeBuffer()).build();
+        base = BaseBuilder.writing(objects, base, stored, recipe, (_, _) -> true, new VolumeBuffer()).build();
     }
 
     /** With an empty cache. */

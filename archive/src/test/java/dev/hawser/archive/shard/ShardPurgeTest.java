@@ -400,7 +400,8 @@ class ShardPurgeTest {
             volume.add(shard.log().run(index));
         }
         return BaseBuilder
-                .writing(shard.objects, before, volume.upload(shard.objects, 7), (_, _) -> true, new VolumeBuffer())
+                .writing(shard.objects, before, volume.upload(shard.objects, 7), shard.recipe, (_, _) -> true,
+                        new VolumeBuffer())
                 .build();
     }
 }

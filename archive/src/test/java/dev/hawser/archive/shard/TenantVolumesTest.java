@@ -1,10 +1,12 @@
 package dev.hawser.archive.shard;
 
 import static dev.hawser.archive.shard.SampleShard.tenant;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
@@ -24,14 +26,18 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,6 +145,25 @@ class TenantVolumesTest {
                     to == Long.MAX_VALUE || LongStream.of(indexes)
                             .anyMatch(index -> Math.abs(index - to) < 1 << Keys.SHORT_SPAN_BITS),
                     sought + " stops early");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noRowGivesAwayWhenAnEventOccurred(boolean isOfFifthLevel) {
+        shard.recipe = new Recipe(false, isOfFifthLevel);
+        long born = Instant.parse("1984-03-07T05:43:21.987Z").toEpochMilli();
+        long appended = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+        shard.archive(shard.volume(true, 1, () -> new EventBatch(1, appended,
+                new UnsequencedAppend(tenant(0), "tenant", "s" + shard.random.nextLong(), Id128.ZERO,
+                        List.of(Event.binary("e", "", new byte[1]).withOccurredAt(Instant.ofEpochMilli(born)))))));
+        LongUnaryOperator until = last -> shard.log().skipTo(shard.pages(), new Sought(tenant(0), 0, last), 1);
+        assertTrue(until.applyAsLong(born) <= shard.entries.size());
+        Executable same = () -> assertEquals(until.applyAsLong(born), until.applyAsLong(born - 1), "it shows");
+        if (isOfFifthLevel) {
+            assertDoesNotThrow(same);
+        } else {
+            KnownBug.shows("it shows", same);
         }
     }
 

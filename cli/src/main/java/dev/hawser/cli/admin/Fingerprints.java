@@ -37,7 +37,8 @@ final class Fingerprints {
     /** Makes a call that nodes sign, and returns what those of them gave that answered. */
     Map<Integer, byte[]> ask(Admin admin, List<Integer> nodes, String operation) {
         return Admin.await(admin.calls().callEach(nodes, operation, challenge, answer -> answer)).given().entrySet()
-                .stream().collect(Collectors.toMap(Map.Entry::getKey, answer -> open(answer.getKey(), answer.getValue())));
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, answer -> open(answer.getKey(), answer.getValue())));
     }
 
     /** Refuses an answer that the operator's node did not give. */

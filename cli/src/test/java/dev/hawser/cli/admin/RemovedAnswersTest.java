@@ -25,7 +25,6 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.client.feed.Worker;
 import dev.hawser.engine.requests.PositionLags;
-import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -101,8 +100,11 @@ class RemovedAnswersTest {
             createTenant();
             cluster.ok("stream erase acme empty --yes");
             cluster.refused("read acme empty", "erased");
-            List<String> listed = erasures("acme");
-            KnownBug.shows("but was: <[]>", () -> assertEquals(List.of("stream empty hidden"), listed));
+            assertEquals(List.of("stream empty hidden"), erasures("acme"));
+            // The purge trims the log, so only the archive can name it now.
+            cluster.ok("archive purge");
+            assertEquals(List.of("stream empty gone"), erasures("acme"));
+            assertTrue(cluster.ok("stream list acme").out().contains("empty"));
         }
     }
 

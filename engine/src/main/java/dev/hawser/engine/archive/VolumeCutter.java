@@ -2,6 +2,7 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Recipe;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.TenantVolume;
 import dev.hawser.archive.volume.Volume;
@@ -30,7 +31,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final long mostBytes;
     private final Runnable pause;
     private final VolumeBuffer buffer;
-    private final boolean mayGoByTenant;
+    private final int level;
     private final boolean nameIsSpoilt;
     private final long sweepsFrom;
     private long next;
@@ -51,7 +52,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         this.buffer = buffer;
         this.nameIsSpoilt = nameIsSpoilt;
         this.sweepsFrom = sweepsFrom;
-        mayGoByTenant = loop.directory.level() >= Build.FOURTH_LEVEL;
+        level = loop.directory.level();
         this.proofs = proofs;
         this.objects = objects;
         this.newest = newest;
@@ -68,7 +69,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         if (volume == null) {
             // First, so that no log is read for a store that is down.
             previous = newest == null ? null : objects.base(newest.statement().base());
-            volume = Volume.empty(mayGoByTenant || (previous != null && previous.isByTenant()), buffer);
+            volume = Volume.empty(level >= Build.FOURTH_LEVEL || (previous != null && previous.isByTenant()), buffer);
         } else if (next <= committed && volume.weight() < mostBytes) {
             fill(volume);
         } else {
@@ -78,16 +79,17 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     }
 
     private void uploadSome(Volume full) {
-        boolean sweeps = next > sweepsFrom && full instanceof TenantVolume;
+        boolean byTenant = full instanceof TenantVolume;
+        Recipe recipe = new Recipe(byTenant && next > sweepsFrom, level >= Build.FIFTH_LEVEL).after(previous);
         if (attempt == null) {
             attempt = nameIsSpoilt
                     ? loop.platform.random().nextLong()
-                    : full.usualAttempt(previous == null ? Hash.ZERO : previous.digest(), sweeps);
+                    : recipe.attempt(full.usualAttempt(previous == null ? Hash.ZERO : previous.digest()));
         }
         StoredVolume stored = full.uploadSome(objects, attempt, pause);
         builder = stored == null
                 ? null
-                : BaseBuilder.writing(objects, previous, stored, proofs::verifies, buffer).sweeping(sweeps);
+                : BaseBuilder.writing(objects, previous, stored, recipe, proofs::verifies, buffer);
     }
 
     private void fill(Volume filling) {

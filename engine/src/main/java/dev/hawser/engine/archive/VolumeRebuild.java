@@ -8,6 +8,7 @@ import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.LogOrderReader;
 import dev.hawser.archive.shard.LogOrderReader.Piece;
+import dev.hawser.archive.shard.Recipe;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.Draft;
 import dev.hawser.archive.store.StoreException;
@@ -60,8 +61,26 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     /** Of the present volume, if its base is lost. */
     private Guess guess = Guess.LOG_ORDER;
 
+    /** How a base that is lost may have been made, in the order in which that is tried. */
     private enum Guess {
-        LOG_ORDER, BY_TENANT, SWEPT
+        LOG_ORDER, BY_TENANT, SWEPT, FIFTH_LEVEL, FIFTH_LEVEL_SWEPT;
+
+        /** The first from this one on that can follow the base. */
+        Guess after(@Nullable Base previous) {
+            Guess least = previous == null || !previous.isByTenant()
+                    ? LOG_ORDER
+                    : previous.isOfFifthLevel() ? FIFTH_LEVEL : BY_TENANT;
+            return compareTo(least) < 0 ? least : this;
+        }
+
+        Recipe recipe() {
+            return new Recipe(this == SWEPT || this == FIFTH_LEVEL_SWEPT, compareTo(FIFTH_LEVEL) >= 0);
+        }
+
+        @Nullable
+        Guess next() {
+            return Stream.of(values()).filter(later -> later.compareTo(this) > 0).findFirst().orElse(null);
+        }
     }
 
     /** @param certified null if this log no longer has its certificate */
@@ -179,9 +198,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         long first = previous == null ? 1 : previous.end().index() + 1;
         Stretches log = new Stretches(loop.store, objects.cluster(), objects.shard(), target.end,
                 base == null ? null : base.tip().seal());
-        boolean byTenant = base != null
-                ? base.isByTenant()
-                : guess != Guess.LOG_ORDER || (previous != null && previous.isByTenant());
+        guess = guess.after(previous);
+        boolean byTenant = base != null ? base.isByTenant() : guess != Guess.LOG_ORDER;
         Draft draft = new Draft(objects.store());
         StoredVolume stored = byTenant
                 ? draftByTenant(target, base, log, first, draft)
@@ -189,8 +207,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         if (stored != null && draft.isApproved()) {
             finish();
         } else if (stored != null) {
-            making = new Making(previous, stored, draft, base == null ? guess == Guess.SWEPT : base.isSwept(),
-                    base != null || guess == Guess.SWEPT ? null : byTenant ? Guess.SWEPT : Guess.BY_TENANT);
+            making = new Making(previous, stored, draft, base == null ? guess.recipe() : Recipe.of(base),
+                    base == null ? guess.next() : null);
         }
         return stored != null;
     }
@@ -210,7 +228,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         if (!cut(log, first, volume) && (certified == null || log.from(first) == null)) {
             return null;
         } else if (certified == null) {
-            return volume.upload(keptIn(draft), volume.usualAttempt(target.previous, guess == Guess.SWEPT));
+            return volume.upload(keptIn(draft), guess.recipe().attempt(volume.usualAttempt(target.previous)));
         } else if (!volume.upload(keptIn(draft), certified.attempt()).objects().containsAll(missing)) {
             return null;
         }
@@ -301,11 +319,11 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         private final Supplier<BaseBuilder> builders;
         private BaseBuilder builder;
 
-        Making(@Nullable Base previous, StoredVolume volume, Draft draft, boolean sweeps, @Nullable Guess nextGuess) {
+        Making(@Nullable Base previous, StoredVolume volume, Draft draft, Recipe recipe, @Nullable Guess nextGuess) {
             this.draft = draft;
             this.nextGuess = nextGuess;
             builders = () -> BaseBuilder.writing(new ShardObjects(draft, objects.cluster(), objects.shard()), previous,
-                    volume, proofs::verifies, buffer).sweeping(sweeps);
+                    volume, recipe, proofs::verifies, buffer);
             builder = builders.get();
         }
 

@@ -36,7 +36,8 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         Entry control,
         Totals totals, List<Table> index, List<Table> heads, @Nullable TenantLayout layout, Rulings rulings) {
     private static final int LOG_ORDER_FORMAT = 1;
-    private static final int FORMAT = 2;
+    private static final int BY_TENANT_FORMAT = 2;
+    private static final int FORMAT = 3;
 
     /**
      * Of all the volumes so far.
@@ -61,6 +62,11 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
 
     public boolean isByTenant() {
         return layout != null;
+    }
+
+    /** See {@link TenantLayout#isOfFifthLevel}. */
+    public boolean isOfFifthLevel() {
+        return layout != null && layout.isOfFifthLevel();
     }
 
     /** The last entry that is in a volume in log order, or 0. */
@@ -95,7 +101,8 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
     }
 
     public WireWriter write(WireWriter out) {
-        tip.write(previous.write(Shards.write(shard, out.u8(isByTenant() ? FORMAT : LOG_ORDER_FORMAT))).i64(attempt)
+        int format = isOfFifthLevel() ? FORMAT : isByTenant() ? BY_TENANT_FORMAT : LOG_ORDER_FORMAT;
+        tip.write(previous.write(Shards.write(shard, out.u8(format))).i64(attempt)
                 .number(volumeBytes));
         control.write(out);
         BiConsumer<Table, WireWriter> writeTable = (table, to) -> table.write(to, isByTenant());
@@ -106,8 +113,9 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
 
     public static Base read(Hash cluster, WireReader in) {
         int format = in.u8();
-        WireReader.require(format == FORMAT || format == LOG_ORDER_FORMAT, "a base in a newer format");
-        Function<WireReader, Table> readTable = from -> Table.read(from, format == FORMAT);
+        WireReader.require(format >= LOG_ORDER_FORMAT && format <= FORMAT, "a base in a newer format");
+        boolean byTenant = format != LOG_ORDER_FORMAT;
+        Function<WireReader, Table> readTable = from -> Table.read(from, byTenant);
         int shard = Shards.read(in);
         Hash previous = Hash.read(in);
         long attempt = in.i64();
@@ -116,6 +124,6 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         return new Base(shard, previous, attempt, volumeBytes, tip.header().position(cluster), tip,
                 Entry.read(cluster, in), new Totals(in.number(), in.number(), in.number(), in.number()),
                 in.list(Integer.MAX_VALUE, readTable), in.list(Integer.MAX_VALUE, readTable),
-                format == FORMAT ? TenantLayout.read(in) : null, format == FORMAT ? Rulings.read(in) : Rulings.NONE);
+                byTenant ? TenantLayout.read(in, format == FORMAT) : null, byTenant ? Rulings.read(in) : Rulings.NONE);
     }
 }

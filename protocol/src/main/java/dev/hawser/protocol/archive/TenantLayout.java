@@ -14,17 +14,19 @@ import java.util.List;
  * @param owners for each object of bodies its tenant, or zero if several share it
  * @param merges those that are under way, the oldest first
  * @param sweptThrough as {@link Base#sweptThrough()}
+ * @param isOfFifthLevel whether its rows name the streams that its volume erases, and keep no event's own time
  */
 public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges,
-        long sweptThrough) {
+        long sweptThrough, boolean isOfFifthLevel) {
     WireWriter write(WireWriter out) {
         return out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
                 LongMerge::write).number(sweptThrough);
     }
 
-    static TenantLayout read(WireReader in) {
+    static TenantLayout read(WireReader in, boolean isOfFifthLevel) {
         TenantLayout layout = new TenantLayout(in.number(), in.list(Integer.MAX_VALUE, PageRef::read),
-                in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read), in.number());
+                in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read), in.number(),
+                isOfFifthLevel);
         WireReader.require(layout.objects.size() > layout.owners.size(), "a base lists too few objects");
         return layout;
     }

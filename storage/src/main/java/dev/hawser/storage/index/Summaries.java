@@ -2,9 +2,11 @@ package dev.hawser.storage.index;
 
 import dev.hawser.api.Limits;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.wire.WireReader;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A summary is a {@link Location}, and the words named here. Then, for each section, come its stream's key, its first
  * version, the number of its events and their keys. Last come the {@link NameRows} of the streams that begin. A removal or hold has
- * no sections, and its encoding follows instead.
+ * no sections, and its encoding follows instead, and then the name of a stream that it erases.
  */
 public final class Summaries {
     static final int TENANT_LOW = Location.WORDS;
@@ -75,7 +77,10 @@ public final class Summaries {
         }
         long nameRows = 0;
         for (int section = 0; section < sections; section++) {
-            nameRows += block.firstVersion(entry, section) == 1 ? addName(block, entry, section) : 0;
+            nameRows += block.firstVersion(entry, section) == 1
+                    ? addName(block.tenantId(entry), block.bytes(), block.streamAt(entry, section),
+                            block.streamEnd(entry, section))
+                    : 0;
         }
         words[at + TIMES + 2] = usage;
         words[at + COUNTS] = (nameRows << COUNT_BITS | block.events(entry)) << COUNT_BITS | sections;
@@ -95,6 +100,12 @@ public final class Summaries {
             int to = extend(count);
             ByteBuffer.wrap(Arrays.copyOf(encoded, count * Long.BYTES)).asLongBuffer().get(words, to, count);
             words[at + RULING_WORDS] = count;
+            if (body.ruling() instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
+                // It may have had no event to name it.
+                byte[] name = removal.name().getBytes(StandardCharsets.UTF_8);
+                long nameRows = addName(removal.tenantId(), name, 0, name.length);
+                words[at + COUNTS] = nameRows << (2 * COUNT_BITS);
+            }
         }
         return at;
     }
@@ -108,12 +119,10 @@ public final class Summaries {
     }
 
     /** Returns the number of its rows. */
-    private int addName(Block block, int entry, int section) {
-        int from = block.streamAt(entry, section);
-        int end = block.streamEnd(entry, section);
+    private int addName(Id128 tenantId, byte[] bytes, int from, int end) {
         int rows = NameRows.count(end - from);
         int to = extend(rows * NameRows.WORDS);
-        NameRows.write(block.tenantId(entry), block.bytes(), from, end, words, to);
+        NameRows.write(tenantId, bytes, from, end, words, to);
         return rows;
     }
 
@@ -154,7 +163,7 @@ public final class Summaries {
     }
 
     private static int rulingWords(long[] words, int at) {
-        return words[at + COUNTS] == 0 ? (int) words[at + RULING_WORDS] : 0;
+        return sections(words, at) == 0 ? (int) words[at + RULING_WORDS] : 0;
     }
 
     /** The words of the summary that starts there. */
