@@ -220,8 +220,8 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public void offloadLookup(Runnable task) {
-        parts.threads().lookups().execute(task);
+    public void offloadLookup(Payer payer, Runnable task) {
+        parts.threads().lookups(payer).execute(task);
     }
 
     @Override

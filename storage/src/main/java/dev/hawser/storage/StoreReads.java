@@ -35,8 +35,8 @@ public interface StoreReads {
     /** Says that these versions of a stream are about to be read, from the first towards the last, which may be the lower. */
     default void expectVersions(int shard, Id128 streamKey, long first, long last) {}
 
-    /** Whether reading has taken so long that a page should end with what it has. */
-    default boolean isSlow() {
+    /** Whether the reader has read so much, or for so long, that its page should end with what it has. */
+    default boolean hasHadItsTurn() {
         return false;
     }
 }

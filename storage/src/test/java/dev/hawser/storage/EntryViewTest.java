@@ -3,6 +3,7 @@ package dev.hawser.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.protocol.ids.Id128;
@@ -16,10 +17,12 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireWriter;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +51,19 @@ class EntryViewTest {
                 IntStream.range(0, view.sections()).boxed().flatMap(section -> LongStream.range(0, 10)
                         .filter(version -> view.sectionOf(view.stream(section), version) == section)
                         .mapToObj(version -> view.stored(section, version))).toList());
+    }
+
+    /** A retry asks for each id of an entry in turn. */
+    @Test
+    void idsAreHashedOnlyOnce() {
+        Entry entry = batch(BatchFormat.V2, Event.json("id", "type", "[1]"));
+        List<Id128> keys = ((EventBatch) entry.body()).unsequenced().eventKeys();
+        byte[] bytes = encode(entry).toBytes();
+        EntryView view = new EntryView(Batches.CLUSTER, bytes, bytes.length);
+        assertTrue(view.hasEvent(keys.getFirst()));
+
+        Arrays.fill(bytes, (byte) 0);
+        assertTrue(keys.stream().allMatch(view::hasEvent));
     }
 
     @ParameterizedTest

@@ -76,10 +76,20 @@ public final class Histories {
         spool = new Spool(loop.store.trims().spool(), loop.platform::nanos);
         sweptAt = loop.now();
         headsBudget = new HeadsBudget(loop);
-        local = new History(this, null);
-        inMemory = new History(this, null, false);
+        local = new History(this, null, History.Kind.LOCAL);
+        inMemory = new History(this, null, History.Kind.IN_MEMORY);
         deadlines = new Waits(loop);
         formerRestsUntil = loop.now();
+    }
+
+    /** As {@link #local}, for one short task on this thread. It throws {@link NeedsTurnException} instead of reading much. */
+    public History brief() {
+        return new History(this, null, History.Kind.BRIEF);
+    }
+
+    /** As {@link #local}, for one task in a payer's turn on this thread. */
+    public History forOneTurn() {
+        return new History(this, null, History.Kind.TURN);
     }
 
     /** Throws {@link StoreException} if this node knows of no archive, as while its directory is behind. */
@@ -177,7 +187,7 @@ public final class Histories {
             overdue.run();
         });
         boolean queued = loop.platform.offloadArchive(payer,
-                () -> wait.run(() -> reader.accept(new History(this, wait))));
+                () -> wait.run(() -> reader.accept(new History(this, wait, History.Kind.TURN))));
         if (queued) {
             loop.post(() -> deadlines.until(loop.now() + loop.timeouts.archiveRead(), () -> {}, () -> expire(wait)));
         }
@@ -201,7 +211,7 @@ public final class Histories {
      */
     public <T> CompletableFuture<T> read(Payer payer, Function<History, T> reader) {
         try {
-            return CompletableFuture.completedFuture(reader.apply(local));
+            return CompletableFuture.completedFuture(reader.apply(forOneTurn()));
         } catch (NeedsArchiveException older) {
             CompletableFuture<T> result = new CompletableFuture<>();
             if (!fetch(payer, history -> complete(result, () -> reader.apply(history)),

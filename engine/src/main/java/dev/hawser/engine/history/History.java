@@ -1,5 +1,6 @@
 package dev.hawser.engine.history;
 
+import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.pages.Source;
@@ -22,6 +23,7 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
+import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
@@ -45,6 +47,10 @@ import org.jspecify.annotations.Nullable;
  * <p>One that may fetch is for a single reader, and may throw {@link StoreException}. Nothing that fails is taken for absent.
  */
 public final class History implements StoreReads {
+    /** Of entries, in one task among the scans. A full page of a batch's small events reads 10 MiB. */
+    private static final long TURN_BYTES = 16 << 20;
+    /** The same among short tasks. It lets them read a page's worth. */
+    private static final long BRIEF_BYTES = 2L * Limits.PAGE_BYTES;
     private static final Source NOTHING = (_, _, _) -> {
         throw new NeedsArchiveException();
     };
@@ -52,22 +58,32 @@ public final class History implements StoreReads {
         throw NotInMemoryException.create();
     }, (_, _) -> {});
 
+    enum Kind {
+        /** For any thread. The lookups of an append throw {@link NotInMemoryException} instead of reading the disk. */
+        IN_MEMORY,
+        /** For any thread. */
+        LOCAL,
+        /** For one short task, on the thread that made it. It throws {@link NeedsTurnException} instead of reading much. */
+        BRIEF,
+        /** For one task in a payer's turn, on the thread that made it. */
+        TURN
+    }
+
     private final Histories shared;
+    private final Kind kind;
     private final Store store;
     private final Trims trims;
     /** Null if it may not fetch. */
     private final @Nullable ArchiveWait wait;
-    /** If not, the lookups of an append throw {@link NotInMemoryException} instead. */
     private final boolean readsDisk;
     private final long began;
+    private final long readBefore = EntryMeter.bytes();
     private @Nullable ArchivedLog lastRead;
+    private @Nullable EntryView lastFetched;
 
-    History(Histories shared, @Nullable ArchiveWait wait) {
-        this(shared, wait, true);
-    }
-
-    History(Histories shared, @Nullable ArchiveWait wait, boolean readsDisk) {
-        this.readsDisk = readsDisk;
+    History(Histories shared, @Nullable ArchiveWait wait, Kind kind) {
+        this.kind = kind;
+        readsDisk = kind != Kind.IN_MEMORY;
         this.shared = shared;
         this.wait = wait;
         began = shared.loop.platform.nanos();
@@ -81,6 +97,19 @@ public final class History implements StoreReads {
     }
 
     @Override
+    public boolean hasHadItsTurn() {
+        return isSlow() || (kind == Kind.TURN && EntryMeter.bytes() - readBefore >= TURN_BYTES);
+    }
+
+    /** The store, for a call that reads an entry. */
+    private Store forEntry() {
+        if (kind == Kind.BRIEF && EntryMeter.bytes() - readBefore >= BRIEF_BYTES) {
+            throw new NeedsTurnException();
+        }
+        return store;
+    }
+
+    /** Whether it has waited long for the archive. */
     public boolean isSlow() {
         return wait != null && shared.loop.platform.nanos() - began > shared.loop.timeouts.archivePage();
     }
@@ -98,13 +127,19 @@ public final class History implements StoreReads {
 
     @Override
     public @Nullable EntryView view(int shard, long index) {
-        EntryView view = store.view(shard, index);
+        EntryView view = forEntry().view(shard, index);
         ArchivedLog archived = view == null ? holding(shard, index) : null;
-        return archived == null ? view : archived.view(index);
+        if (archived == null) {
+            return view;
+        } else if (lastFetched == null || lastFetched.position().index() != index) {
+            lastFetched = archived.view(index);
+            EntryMeter.count(lastFetched.weight());
+        }
+        return lastFetched;
     }
 
     public @Nullable Entry entry(int shard, long index) {
-        Entry entry = store.entry(shard, index);
+        Entry entry = forEntry().entry(shard, index);
         ArchivedLog archived = entry == null ? holding(shard, index) : null;
         return archived == null ? entry : archived.entry(index);
     }
@@ -172,7 +207,7 @@ public final class History implements StoreReads {
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
-        long index = store.findVersion(shard, streamKey, version);
+        long index = forEntry().findVersion(shard, streamKey, version);
         StoredBase stored = index == 0 ? trims.base(shard) : null;
         StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
         return stored == null || head == null ? index : log(stored).findVersion(streamKey, head, version);
@@ -202,7 +237,7 @@ public final class History implements StoreReads {
 
     /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */
     public long findEvent(int shard, Id128 streamKey, Id128 eventKey, byte[] id) {
-        long index = store.findEvent(shard, eventKey);
+        long index = forEntry().findEvent(shard, eventKey);
         StoredBase stored = index == 0 ? trims.base(shard) : null;
         StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
         return stored == null || head == null ? index : findArchived(stored, streamKey, head, eventKey, id);
@@ -226,7 +261,7 @@ public final class History implements StoreReads {
         } else if (!readsDisk) {
             throw NotInMemoryException.create();
         }
-        return store.findEvent(shard, eventKey) != 0;
+        return forEntry().findEvent(shard, eventKey) != 0;
     }
 
     /**
@@ -336,6 +371,7 @@ public final class History implements StoreReads {
                     new PageReader(shard, source, shared.volumePages), removals(shard), shared.spool);
             if (wait != null) {
                 lastRead = log;
+                lastFetched = null;
             }
         }
         return log;

@@ -45,8 +45,8 @@ public interface Platform {
     /** Runs a task that may wait for the disk, away from the event loop. {@code bulk} tasks must not delay others. */
     void offload(boolean bulk, Runnable task);
 
-    /** Runs an append's lookup that must wait for the disk. A server runs many at once. */
-    default void offloadLookup(Runnable task) {
+    /** Runs a write's short lookup, which must wait for the disk. A server runs many at once, and lets payers take turns. */
+    default void offloadLookup(Payer payer, Runnable task) {
         offload(false, task);
     }
 

@@ -11,7 +11,6 @@ import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.liveness.DelayMeter;
-import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.engine.replicas.HostedShard;
@@ -23,9 +22,7 @@ import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.NotInMemoryException;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +45,7 @@ public final class Appends implements HostedShard.Listener {
     public record Shared(Proposals proposals, DelayMeter meter, Quotas saveQuotas) {}
 
     final Proposer proposer;
+    final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
     private final HostedShard shard;
     private final ShardSet set;
     private final Loop loop;
@@ -55,7 +53,6 @@ public final class Appends implements HostedShard.Listener {
     /** Waiting for a leader to be known or ready. */
     private final Waits.Line parked = new Waits.Line();
     private final Quotas quotas = new Quotas();
-    private final UnfinishedOverlaps unfinished = new UnfinishedOverlaps();
 
     public Appends(HostedShard shard, ShardSet set, Shared shared) {
         this.shard = shard;
@@ -194,18 +191,18 @@ public final class Appends implements HostedShard.Listener {
     }
 
     void lookUpElsewhere(PendingWrite append, RuntimeException why) {
-        Function<History, @Nullable Reply> lookUp = history -> {
+        Turns lookUp = new Turns(shard, set, append, history -> {
             append.lookUp(history, shard);
             loop.post(() -> submit(append));
             return null;
-        };
+        });
         boolean isLocal = why instanceof NotInMemoryException;
         if (loop.now() - append.deadline > 0) {
             append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_LATE);
         } else if (isLocal) {
-            loop.platform.offloadLookup(() -> Pages.serve(shard, set, append, lookUp));
+            lookUp.amongLookups();
         } else {
-            Pages.serveFromArchive(shard, set, append, lookUp);
+            lookUp.atTheArchive();
         }
     }
 
@@ -222,8 +219,7 @@ public final class Appends implements HostedShard.Listener {
         } else if (newest != 0) {
             retryAfter(newest, append);
         } else {
-            loop.platform.offload(false,
-                    () -> Pages.serve(shard, set, append, history -> checkSave(history, append, version)));
+            new Turns(shard, set, append, history -> checkSave(history, append, version)).amongLookups();
         }
     }
 
@@ -319,51 +315,7 @@ public final class Appends implements HostedShard.Listener {
 
     /** Apart, since its first run discards the compiled code around it, which would be that of every append. */
     private void beginComparing(PendingAppend append) {
-        Overlap overlap = new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored,
-                append.guard.comparesMetadata());
-        long term = shard.row.term();
-        long deadline = loop.now() + loop.timeouts.archiveRead();
-        loop.platform.offload(false, () -> {
-            unfinished.resume(term, append, overlap);
-            compare(append, overlap, term, deadline);
-        });
-    }
-
-    /**
-     * Away from the loop, a page at a time, so that a long comparison takes turns with reads. What a slow archive leaves
-     * undone at the deadline waits for the caller's next try.
-     */
-    private void compare(PendingAppend append, Overlap overlap, long term, long deadline) {
-        Pages.serve(shard, set, append, history -> {
-            if (overlap.advance(history)) {
-                return conclude(append, overlap);
-            }
-            if (history.isSlow() && loop.platform.nanos() - deadline > 0) {
-                return unfinished.keep(term, append, overlap);
-            }
-            loop.platform.offload(true, () -> compare(append, overlap, term, deadline));
-            return null;
-        });
-    }
-
-    /** Returns the reply, or null if the append has new events and goes back to the loop with only those. */
-    private @Nullable Reply conclude(PendingAppend append, Overlap overlap) {
-        Reply conflict = overlap.conflict();
-        if (conflict != null) {
-            return conflict;
-        }
-        UnsequencedAppend rest = overlap.rest();
-        if (rest == null) {
-            StoredPrefix all = Objects.requireNonNull(overlap.prefix());
-            loop.counters.add(Counters.Kind.DUPLICATES, 1);
-            return new Reply.Appended(all.lastVersion(), proposer.token(all.lastEntry(), append.unsequenced.tenantId()),
-                    0);
-        }
-        append.stored = overlap.prefix();
-        append.unsequenced = rest;
-        append.lookup = AppendLookup.ahead(set.histories.local, shard, rest, null);
-        loop.post(() -> submit(append));
-        return null;
+        new Comparison(this, shard, set, append).start();
     }
 
     private void conflict(PendingAppend append, long newest) {

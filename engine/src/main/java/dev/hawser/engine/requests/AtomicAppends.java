@@ -32,6 +32,10 @@ final class AtomicAppends {
         long version() {
             return section.firstVersion() + place;
         }
+
+        boolean isRepeatedBy(UnsequencedAppend retry, int at) {
+            return section.hasStubs() || Overlap.repeats(retry, at, section.unsequenced().events().get(place));
+        }
     }
 
     private final Appends appends;
@@ -71,8 +75,7 @@ final class AtomicAppends {
                 return true;
             } else if (Objects.requireNonNull(part.lookup).repeats()) {
                 if (!appends.waitsForAudit(atomic)) {
-                    set.loop.platform.offload(false,
-                            () -> Pages.serve(shard, set, atomic, history -> compare(history, atomic, part.events)));
+                    new Turns(shard, set, atomic, history -> compare(history, atomic, part.events)).amongLookups();
                 }
                 return true;
             }
@@ -150,7 +153,7 @@ final class AtomicAppends {
                 Stored first = stored.get(Key.of(part.events, at));
                 if (first == null) {
                     return overlap(repeating, part.events, at);
-                } else if (!Overlap.repeats(part.events.events().get(at), first.section, first.place)) {
+                } else if (!first.isRepeatedBy(part.events, at)) {
                     return differs(part.events, at, " with other content");
                 } else if (first.version() < version) {
                     return differs(part.events, at, " in another place; a retry must keep the order of its events");

@@ -126,10 +126,10 @@ final class Erasures {
                     return admitted.payer();
                 }
             };
-            loop.platform.offloadLookup(() -> Pages.serve(shard, shards, lookup, history -> {
+            new Turns(shard, shards, lookup, history -> {
                 next.complete(read.apply(history));
                 return null;
-            }));
+            }).amongLookups();
         }
 
         private void decide(long version, Store.@Nullable Slot removal) {

@@ -183,7 +183,7 @@ final class FeedReads {
             if (shard.committed() > empty.through()) {
                 scan(read, clear, true);
             } else {
-                Pages.serve(shard, set, read.pending, history -> pages(read, history).endAtEvents(empty));
+                new Turns(shard, set, read.pending, history -> pages(read, history).endAtEvents(empty)).onThisThread();
             }
         };
         if (shard.isAnswering() && shard.currency.isProvenAt(read.currentAt)) {

@@ -95,8 +95,8 @@ final class FeedSearch {
         if (streams == null) {
             return first;
         }
-        // If the archive is slow, the next page finds these lookups in the cache.
-        while (!streams.isEmpty() && streams.element().index < first && !history.isSlow()) {
+        // A page that runs out here reads the tenant's entries instead. If the archive was slow, the next finds these lookups in the cache.
+        while (!streams.isEmpty() && streams.element().index < first && !history.hasHadItsTurn()) {
             StreamWalk stream = streams.remove().stream;
             streams.add(new Next(stream.next(first), stream));
         }

@@ -2,18 +2,18 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
-import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.history.History;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Remains;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,45 +65,36 @@ final class Overlap {
         prefix = earlier.prefix;
     }
 
-    /**
-     * Reads about a page of entries, since each id may be in a large one, or less from a slow archive. Returns whether all
-     * are compared.
-     */
+    /** Reads for one turn, since each id may be in a large entry or in a slow archive. Returns whether all are compared. */
     boolean advance(History history) {
         List<byte[]> ids = unsequenced.eventIds();
-        Entry entry = null;
-        int first = compared;
-        for (long bytes = 0; compared < unsequenced.eventKeys().size(); compared++) {
-            if (compared > first && history.isSlow()) {
+        for (int first = compared; compared < unsequenced.eventKeys().size(); compared++) {
+            if (compared > first && history.hasHadItsTurn()) {
                 return false;
             }
             long index = history.findEvent(shard, unsequenced.streamKey(), unsequenced.eventKeys().get(compared),
                     ids.get(compared));
             if (index == 0 || index > committed) {
                 firstNew = Math.min(firstNew, compared);
-                continue;
+            } else {
+                compareWith(Pages.indexed(shard, history.view(shard, index)));
             }
-            if (entry == null || entry.index() != index) {
-                if (bytes >= Limits.PAGE_BYTES) {
-                    return false;
-                }
-                entry = Pages.entry(history, shard, index);
-                bytes += entry.body().weight();
-            }
-            compareWith(entry);
         }
         return true;
     }
 
-    private void compareWith(Entry entry) {
+    private void compareWith(EntryView entry) {
         Id128 key = unsequenced.eventKeys().get(compared);
-        EventBatch eventBatch = entry.body().sections().stream()
-                .filter(section -> section.placeOf(unsequenced.streamKey(), key) >= 0)
+        int section = IntStream.range(0, entry.sections())
+                .filter(each -> entry.stream(each).equals(unsequenced.stream()) && entry.placeOf(each, key) >= 0
+                        && entry.tenantId().equals(unsequenced.tenantId()))
                 .findFirst().orElseThrow(() -> new DamagedException(shard, 0));
-        int place = eventBatch.unsequenced().eventKeys().indexOf(key);
         Event event = unsequenced.events().get(compared);
-        long version = eventBatch.firstVersion() + place;
-        if (!repeats(event, eventBatch, place) || (comparesMetadata && !hasMetadataOf(event, eventBatch, place))) {
+        long version = entry.firstVersion(section) + entry.placeOf(section, key);
+        // Once the stored event is purged, the id alone decides.
+        Event stored = entry.remains(section) == Remains.EVENTS ? entry.stored(section, version).event() : null;
+        if (stored != null && (!repeats(unsequenced, compared, stored)
+                || (comparesMetadata && !Arrays.equals(event.metadata(), stored.metadata())))) {
             changed.add(event.id());
         } else if (firstNew < compared) {
             misplace(event, unsequenced.events().get(firstNew).id());
@@ -116,18 +107,10 @@ final class Overlap {
         }
     }
 
-    /** Whether an event has the content of the stored one with its id. Once that is purged, the id alone decides. */
-    static boolean repeats(Event event, EventBatch stored, int place) {
-        if (stored.hasStubs()) {
-            return true;
-        }
-        Event first = stored.unsequenced().events().get(place);
-        return PositionSaves.isSave(stored.unsequenced()) ? PositionSaves.repeats(event, first) : event.repeats(first);
-    }
-
-    private static boolean hasMetadataOf(Event event, EventBatch stored, int place) {
-        return stored.hasStubs()
-                || Arrays.equals(event.metadata(), stored.unsequenced().events().get(place).metadata());
+    /** Whether one of a retry's events has the content of the stored one with its id. */
+    static boolean repeats(UnsequencedAppend retry, int at, Event stored) {
+        Event event = retry.events().get(at);
+        return PositionSaves.isSave(retry) ? PositionSaves.repeats(event, stored) : event.repeats(stored);
     }
 
     private void misplace(Event event, String after) {

@@ -7,15 +7,10 @@ import dev.hawser.api.PartialSave;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.accounts.Tenant;
-import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.history.History;
-import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.LoopView;
-import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.group.JoinedSaves;
 import dev.hawser.protocol.ids.Id128;
@@ -32,7 +27,6 @@ import dev.hawser.storage.StoreReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the replies to reads from committed entries. It waits for the disk if its store does, so it never runs on the loop. */
@@ -47,48 +41,6 @@ public final class Pages {
     Pages(LoopView loop, StoreReads store) {
         this.loop = loop;
         this.store = store;
-    }
-
-    /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
-    static void serve(HostedShard shard, ShardsView set, Pending pending, Function<History, @Nullable Reply> build) {
-        serve(shard, set, pending, build, set.histories().local);
-    }
-
-    /** The same on the archive's threads, where {@link #serve} begins again whatever turns out to need them. */
-    static void serveFromArchive(HostedShard shard, ShardsView set, Pending pending,
-            Function<History, @Nullable Reply> build) {
-        if (!set.histories().fetch(pending.payer(), history -> serve(shard, set, pending, build, history),
-                () -> pending.answer(Histories.ARCHIVE_LATE))) {
-            pending.answer(Histories.TOO_MANY);
-        }
-    }
-
-    private static void serve(HostedShard shard, ShardsView set, Pending pending,
-            Function<History, @Nullable Reply> build,
-            History history) {
-        Reply reply;
-        try {
-            if (!pending.isStillAllowed()) {
-                return;
-            }
-            reply = build.apply(history);
-        } catch (NeedsArchiveException older) {
-            serveFromArchive(shard, set, pending, build);
-            return;
-        } catch (StoreException failure) {
-            set.histories().health.failed(failure);
-            reply = Histories.ARCHIVE_FAILED;
-        } catch (DamagedException damage) {
-            if (!shard.isDropped()) {
-                set.found(damage);
-            }
-            reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
-        } catch (RuntimeException | InternalError unexpected) {
-            reply = set.loop().requestFailed(unexpected);
-        }
-        if (reply != null) {
-            pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);
-        }
     }
 
     /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
@@ -178,7 +130,7 @@ public final class Pages {
             }
             if (!pending.mayKeep(memory)) {
                 return pending.outOfMemory();
-            } else if (store.isSlow()) {
+            } else if (store.hasHadItsTurn()) {
                 break;
             }
         }

@@ -21,7 +21,12 @@ abstract class Pending {
         this.reply = reply;
     }
 
-    /** Whose turn it takes at the archive. */
+    /** For a part of another's work, which has the same rights. */
+    Pending(Pending whole, Consumer<Reply> reply) {
+        this(whole.loop, whole.permit, reply);
+    }
+
+    /** Whose {@link Turns turns} it takes. */
     abstract Payer payer();
 
     final void answer(Reply answer) {

@@ -51,7 +51,7 @@ final class Reads {
         if (own == null) {
             loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), serve, shard::refusal));
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
-            Pages.serve(shard, set, pending, _ -> fromMemory(shard, pending, read, tenant, own, serve));
+            new Turns(shard, set, pending, _ -> fromMemory(shard, pending, read, tenant, own, serve)).onThisThread();
         } else {
             loop.post(() -> whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
                     () -> onTokenNotReached(shard, pending, own, serve)));
@@ -124,15 +124,16 @@ final class Reads {
 
     private void offload(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
         if (hasFewReads(pending)) {
-            loop.platform.offload(false, () -> Pages.serve(shard, set, pending, build));
+            new Turns(shard, set, pending, build).amongShortReads();
         } else {
             inTurn(shard, pending, build);
         }
     }
 
     void inTurn(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
-        loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending,
-                history -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.apply(history)));
+        new Turns(shard, set, pending,
+                history -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.apply(history))
+                .amongScans();
     }
 
     /** Returns the refusal, if the payer has too many long pages under way. */

@@ -56,7 +56,7 @@ final class RemovedUsage {
             pass = new Pass(lastRemoval, "", 1, Usage.NONE, Usage.NONE);
         }
         Iterator<String> names = Collections.emptyIterator();
-        for (int step = 0; step < MOST_STEPS && !history.isSlow(); step++) {
+        for (int step = 0; step < MOST_STEPS && !history.hasHadItsTurn(); step++) {
             String stream = pass.stream;
             if (stream == null && pass.lastRemoval == lastRemoval) {
                 break;

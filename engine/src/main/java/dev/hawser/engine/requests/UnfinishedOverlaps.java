@@ -9,10 +9,10 @@ import dev.hawser.wire.WireWriter;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's comparisons that a slow archive did not let end in time, so that each retry gets further. It hashes appends, so it is not for the loop. */
+/** One shard's comparisons that did not end in time, as beside a slow archive, so that each retry gets further. It hashes appends, so it is not for the loop. */
 final class UnfinishedOverlaps {
     private static final Reply.Failure UNFINISHED = Reply.Failure.ofTheArchive(
-            "this append is still being compared with its archived events; send it again, and that goes on");
+            "this append is still being compared with its stored events; send it again, and that goes on");
     private static final int MOST = 64;
 
     private record Key(long term, Id128 stream, @Nullable StoredPrefix stored, Hash events) {

@@ -43,6 +43,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService reads;
     private final Executor groupedReads;
     private final ExecutorService lookups = pool("hawser-lookup", LOOKUP_THREADS);
+    private final FairExecutor lookupsInTurns = new FairExecutor(lookups, LOOKUP_THREADS);
     private final ExecutorService bulk;
     private final FairExecutor bulkInTurns;
     private final ExecutorService archiveWork;
@@ -134,8 +135,9 @@ public final class NodeThreads implements AutoCloseable {
         return isBulk ? bulk : groupedReads;
     }
 
-    public Executor lookups() {
-        return lookups;
+    /** For what a caller's write must read first. Payers take turns. */
+    public Executor lookups(Payer payer) {
+        return task -> lookupsInTurns.execute(payer, task);
     }
 
     /** For bulk work that a caller has asked for. Payers take turns. */

@@ -6,7 +6,11 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,8 @@ public final class EntryView {
     private final String tenant;
     private final String[] streams;
     private final @Nullable RulingEntry ruling;
+    /** The keys of each section's events, with their places in it. A retry asks for them all, so each id is hashed once. */
+    private final List<Map<Id128, Integer>> places = new ArrayList<>(0);
 
     /** Throws {@link dev.hawser.wire.MalformedException} unless the first {@code length} bytes begin with an entry. */
     public EntryView(Hash cluster, byte[] bytes, int length) {
@@ -134,14 +140,28 @@ public final class EntryView {
 
     public boolean hasEvent(Id128 eventKey) {
         for (int section = 0; section < streams.length; section++) {
-            Id128 streamKey = layout.streamKey(bytes, section);
-            for (int event = layout.firstEvent(section); event < layout.endEvent(section); event++) {
-                if (layout.eventKey(bytes, streamKey, event).equals(eventKey)) {
-                    return true;
-                }
+            if (placeOf(section, eventKey) >= 0) {
+                return true;
             }
         }
         return false;
+    }
+
+    /** The event's place in the section, or -1. A stub may claim any key, so the caller must know the section's stream. */
+    public int placeOf(int section, Id128 eventKey) {
+        while (places.size() <= section) {
+            places.add(placesIn(places.size()));
+        }
+        return places.get(section).getOrDefault(eventKey, -1);
+    }
+
+    private Map<Id128, Integer> placesIn(int section) {
+        Id128 streamKey = layout.streamKey(bytes, section);
+        Map<Id128, Integer> found = new HashMap<>();
+        for (int place = 0; place < events(section); place++) {
+            found.putIfAbsent(layout.eventKey(bytes, streamKey, layout.firstEvent(section) + place), place);
+        }
+        return found;
     }
 
     /** As {@link Body#weight()}. */

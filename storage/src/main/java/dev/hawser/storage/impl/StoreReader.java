@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.catalog.Catalog;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreReader {
     private static final Scratch<Buffer> ENTRY = new Scratch<>(Buffer::new);
 
-    /** A thread's last entry. If a lookup read it, the caller is likely to ask for it next. */
+    /** A thread's last entry. If a lookup read it, the caller is likely to ask for it next, and a retry to ask many times. */
     private static final class Buffer {
         byte[] bytes = {};
         @Nullable
@@ -169,7 +170,6 @@ final class StoreReader {
     EntryView view(int shard, long number) {
         Buffer last = ENTRY.get();
         EntryView found = last.found;
-        last.found = null;
         if (found != null && found.position().index() == number && last.foundIn != null
                 && last.foundIn.equals(catalog.replica(shard))
                 && last.foundIn.unlessTrimmed(number) != 0) {
@@ -186,6 +186,7 @@ final class StoreReader {
     private <T> @Nullable T readPart(int shard, long number, BiFunction<Location, byte[], @Nullable T> check) {
         return this.<T>read(shard, number, location -> {
             byte[] bytes = bufferFor(location.length());
+            EntryMeter.count(location.length());
             return log.part(location.address(), location.offset(), bytes, location.length())
                     ? check.apply(location, bytes)
                     : null;
@@ -203,7 +204,7 @@ final class StoreReader {
         return buffer.bytes;
     }
 
-    /** Spares this thread a second read and hash of the committed entry that it has just read. */
+    /** Spares this thread another read and hash of the committed entry that it has just read, until it reads any other. */
     static void keepForNextView(StoredReplica replica, EntryView entry) {
         Buffer buffer = ENTRY.get();
         buffer.foundIn = replica;
