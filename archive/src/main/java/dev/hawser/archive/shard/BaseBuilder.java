@@ -47,6 +47,7 @@ public final class BaseBuilder {
     /** Returns whether the volume has been read. Null from then on. */
     private @Nullable BooleanSupplier scan;
     private @Nullable TableUpdate index;
+    private boolean indexIsDone;
     private @Nullable TableUpdate heads;
     private @Nullable IdSweep sweep;
 
@@ -87,11 +88,17 @@ public final class BaseBuilder {
         if (index == null) {
             readSome();
         } else if (heads == null) {
-            heads = index.step() ? beginHeads(previous == null ? List.of() : previous.heads()) : null;
+            indexIsDone = index.step();
+            heads = indexIsDone ? beginHeads(previous == null ? List.of() : previous.heads()) : null;
         } else if (heads.step()) {
             return finish(index, heads.tables());
         }
         return null;
+    }
+
+    /** While the index is being merged, the last entry of the oldest table that is read. Otherwise 0. */
+    public long oldestMerged() {
+        return index == null || indexIsDone ? 0 : index.oldestInput();
     }
 
     /** Takes all its steps. */
@@ -134,7 +141,8 @@ public final class BaseBuilder {
 
     private TableUpdate update(TableKind kind, TableUpdate.Pace pace, List<Table> tables, List<LongMerge> merges,
             List<Row> added) {
-        return new TableUpdate(volume.isByTenant() ? kind : kind.asEarly(), pace, tables, merges, added,
+        return new TableUpdate(volume.isByTenant() ? kind : kind.asEarly(), pace, tables, merges,
+                kind.equals(INDEX) ? recipe.unmergedThrough() : 0, added,
                 rows.end.index(), pages);
     }
 
@@ -145,7 +153,8 @@ public final class BaseBuilder {
                 ? null
                 : new TenantLayout(previous == null ? 0 : previous.logOrderThrough(),
                         Stream.concat(volume.objects().stream(), pages.written().stream()).toList(), volume.owners(),
-                        updated.longMerges(), sweep == null ? sweptBefore : rows.end.index(), recipe.isOfFifthLevel());
+                        updated.longMerges(), sweep == null ? sweptBefore : rows.end.index(), recipe.isOfFifthLevel(),
+                        recipe.unmergedThrough());
         Base base = new Base(objects.shard(), previous == null ? Hash.ZERO : previous.digest(), volume.attempt(),
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,

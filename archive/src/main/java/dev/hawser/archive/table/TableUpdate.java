@@ -7,6 +7,7 @@ import dev.hawser.protocol.archive.Table;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +32,24 @@ public final class TableUpdate {
     private final UnaryOperator<Row> change;
     private final List<Table> tables;
     private final List<LongMerge> longMerges;
+    private int unmerged;
+    private @Nullable Supplier<Writing> first;
     private @Nullable Writing writing;
+    private long oldestInput;
     private boolean longMergeIsDue;
 
-    /** @param rows sorted */
-    public TableUpdate(TableKind kind, Pace pace, List<Table> tables, List<LongMerge> longMerges, List<Row> rows,
+    /**
+     * @param unmergedThrough the tables that end by this index are not read
+     * @param rows sorted
+     */
+    public TableUpdate(TableKind kind, Pace pace, List<Table> tables, List<LongMerge> longMerges, long unmergedThrough,
+            List<Row> rows,
             long lastIndex, PageWriter out) {
         this(kind, pace, tables, longMerges, out, UnaryOperator.identity());
+        unmerged = (int) tables.stream().filter(table -> table.lastIndex() <= unmergedThrough).count();
+        this.longMerges.removeIf(merge -> merge.first() < unmerged);
         if (!rows.isEmpty()) {
-            writing = new Writing(from(firstMerged(rows.size(), pace.mostRows)), rows, lastIndex, Long.MAX_VALUE);
+            first = () -> new Writing(from(firstMerged(rows.size(), pace.mostRows)), rows, lastIndex, Long.MAX_VALUE);
         }
     }
 
@@ -48,7 +58,7 @@ public final class TableUpdate {
             UnaryOperator<Row> change) {
         TableUpdate update = new TableUpdate(kind, new Pace(Long.MAX_VALUE, false), tables, List.of(), out, change);
         if (!rows.isEmpty() || !tables.isEmpty()) {
-            update.writing = update.new Writing(update.from(0), rows, lastIndex, Long.MAX_VALUE);
+            update.first = () -> update.new Writing(update.from(0), rows, lastIndex, Long.MAX_VALUE);
         }
         return update;
     }
@@ -67,7 +77,7 @@ public final class TableUpdate {
 
     /** Tables that a long merge is reading, and those before them, are left alone. */
     private int firstMerged(long newRows, long mostRows) {
-        int free = longMerges.isEmpty() ? 0 : longMerges.getLast().first() + longMerges.getLast().count();
+        int free = longMerges.isEmpty() ? unmerged : longMerges.getLast().first() + longMerges.getLast().count();
         return free + kind.firstMerged(tables.subList(free, tables.size()), newRows, mostRows);
     }
 
@@ -77,6 +87,10 @@ public final class TableUpdate {
 
     /** Writes some rows, and returns whether that completes it. */
     public boolean step() {
+        if (first != null) {
+            writing = first.get();
+            first = null;
+        }
         if (writing != null && writing.step()) {
             writing = null;
         }
@@ -100,6 +114,11 @@ public final class TableUpdate {
         }
     }
 
+    /** The last index of the oldest table in the merge that was last begun, or 0 if that reads none. */
+    public long oldestInput() {
+        return oldestInput;
+    }
+
     public List<Table> tables() {
         return List.copyOf(tables);
     }
@@ -119,6 +138,7 @@ public final class TableUpdate {
             this.begun = begun;
             this.lastIndex = lastIndex;
             this.pauseAtRows = pauseAtRows;
+            oldestInput = inputs().isEmpty() ? 0 : inputs().getFirst().lastIndex();
             List<Iterator<Row>> sources = new ArrayList<>();
             inputs().forEach(table -> sources.add(new TableScan(pages, table, begun.nextKey())));
             sources.add(rows.iterator());

@@ -38,7 +38,7 @@ class TableUpdateTest {
                 .limit(count).sorted().toList();
         all.addAll(rows);
         PageWriter out = new PageWriter(objects, new ObjectId(all.size(), 1), true, new ObjectBuffers());
-        TableUpdate update = new TableUpdate(KIND, new TableUpdate.Pace(MOST_ROWS, true), tables, merges, rows,
+        TableUpdate update = new TableUpdate(KIND, new TableUpdate.Pace(MOST_ROWS, true), tables, merges, 0, rows,
                 all.size(), out);
         for (boolean done = false; !done;) {
             done = update.step();

@@ -270,7 +270,7 @@ public final class Archiver {
         long control = shard.replica.log().committedControlIndex();
         if (control >= backlog.dueThrough) {
             cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), buffer, proofs, objects, newest, control,
-                    volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom()));
+                    volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom(), backlog.damagedTables));
         } else {
             shard.replica.mark(backlog.dueThrough);
             takeTurnAfterNextEntry(shard);

@@ -57,6 +57,7 @@ final class Unarchived {
     }
 
     final List<Flush> flushes = new ArrayList<>();
+    final DamagedTables damagedTables = new DamagedTables();
     Look look = Look.withNoEvent(-1, 0);
     /** When that look last covered all that was committed. */
     long lookedAt;

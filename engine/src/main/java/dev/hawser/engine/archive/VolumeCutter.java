@@ -3,6 +3,7 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.Recipe;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.TenantVolume;
 import dev.hawser.archive.volume.Volume;
@@ -34,6 +35,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final int level;
     private final boolean nameIsSpoilt;
     private final long sweepsFrom;
+    private final DamagedTables damaged;
     private long next;
     private @Nullable Base previous;
     private @Nullable Volume volume;
@@ -46,7 +48,8 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
      */
     VolumeCutter(Loop loop, Runnable pause, VolumeBuffer buffer, Proofs proofs, ShardObjects objects,
             @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt,
-            long sweepsFrom) {
+            long sweepsFrom, DamagedTables damaged) {
+        this.damaged = damaged;
         this.loop = loop;
         this.pause = pause;
         this.buffer = buffer;
@@ -64,7 +67,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     @Override
     public @Nullable Base get() {
         if (builder != null) {
-            return builder.step();
+            return build(builder);
         }
         if (volume == null) {
             // First, so that no log is read for a store that is down.
@@ -78,9 +81,28 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         return null;
     }
 
+    private @Nullable Base build(BaseBuilder building) {
+        try {
+            Base base = building.step();
+            if (base != null) {
+                damaged.cutSucceeded();
+                if (Recipe.of(base).unmergedThrough() > 0) {
+                    loop.post(() -> loop.alarm(DamagedTables.ALARM));
+                }
+            }
+            return base;
+        } catch (StoreException failure) {
+            if (failure.isDamage() && previous != null && building.oldestMerged() > 0) {
+                damaged.mergeFailed(building.oldestMerged(), previous.index().size());
+            }
+            throw failure;
+        }
+    }
+
     private void uploadSome(Volume full) {
         boolean byTenant = full instanceof TenantVolume;
-        Recipe recipe = new Recipe(byTenant && next > sweepsFrom, level >= Build.FIFTH_LEVEL).after(previous);
+        Recipe recipe = new Recipe(byTenant && next > sweepsFrom, level >= Build.FIFTH_LEVEL, damaged.unmergedThrough())
+                .after(previous);
         if (attempt == null) {
             attempt = nameIsSpoilt
                     ? loop.platform.random().nextLong()

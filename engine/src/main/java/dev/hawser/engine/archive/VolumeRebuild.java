@@ -128,6 +128,11 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
                 objects.store().put(lost, Content.of(own.base().toBytes()));
                 return has(lost);
             }
+            byte[] heads = own == null ? null : ownHeads(own.base());
+            if (heads != null) {
+                objects.store().put(lost, Content.of(heads));
+                return has(lost);
+            }
             Target owner = owner();
             if (owner == null) {
                 return false;
@@ -150,6 +155,15 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             guess = Guess.LOG_ORDER;
             return null;
         }
+    }
+
+    /** The lost object, if this disk has it among the heads of a base that no purge has left behind. */
+    private byte @Nullable [] ownHeads(Base own) {
+        PageRef object = own.kept().stream().filter(each -> lost.equals(objects.name(each.object()))).findFirst()
+                .orElse(null);
+        return object == null || purges.mayHaveReached() > own.sweptThrough()
+                ? null
+                : loop.store.trims().kept(objects.shard(), object);
     }
 
     /** The base with which the lost object was written. */

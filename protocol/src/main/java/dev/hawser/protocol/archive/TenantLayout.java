@@ -15,18 +15,20 @@ import java.util.List;
  * @param merges those that are under way, the oldest first
  * @param sweptThrough as {@link Base#sweptThrough()}
  * @param isOfFifthLevel whether its rows name the streams that its volume erases, and keep no event's own time
+ * @param unmergedThrough this base merged no table of the index that ends by this entry. It is 0 before level 5.
  */
 public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges,
-        long sweptThrough, boolean isOfFifthLevel) {
+        long sweptThrough, boolean isOfFifthLevel, long unmergedThrough) {
     WireWriter write(WireWriter out) {
-        return out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
+        out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
                 LongMerge::write).number(sweptThrough);
+        return isOfFifthLevel ? out.number(unmergedThrough) : out;
     }
 
     static TenantLayout read(WireReader in, boolean isOfFifthLevel) {
         TenantLayout layout = new TenantLayout(in.number(), in.list(Integer.MAX_VALUE, PageRef::read),
                 in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read), in.number(),
-                isOfFifthLevel);
+                isOfFifthLevel, isOfFifthLevel ? in.number() : 0);
         WireReader.require(layout.objects.size() > layout.owners.size(), "a base lists too few objects");
         return layout;
     }

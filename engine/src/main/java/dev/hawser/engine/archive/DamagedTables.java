@@ -1,0 +1,35 @@
+package dev.hawser.engine.archive;
+
+/**
+ * Lets a leader go on archiving past a table of the index that the store has spoilt and nobody can make again. Each time
+ * that a merge keeps failing, its oldest table is left as it is. For one cut at a time.
+ */
+final class DamagedTables {
+    static final String ALARM = "the archive's index is damaged where no node can write it again. New events are still"
+            + " archived, but some old ones cannot be read; `archive verify` names the objects";
+    /** Time for {@link LostObjects} to mend it. */
+    private static final int TRIES = 3;
+    /** A store that spoils every table must not make the base outgrow its limit. */
+    private static final int MOST_TABLES = 256;
+
+    private volatile long unmergedThrough;
+    private long failedAt;
+    private int failures;
+
+    long unmergedThrough() {
+        return unmergedThrough;
+    }
+
+    /** Takes the last index of the merge's oldest table. */
+    void mergeFailed(long oldest, int tables) {
+        failures = oldest == failedAt ? failures + 1 : 1;
+        failedAt = oldest;
+        if (failures >= TRIES && tables < MOST_TABLES) {
+            unmergedThrough = Math.max(unmergedThrough, oldest);
+        }
+    }
+
+    void cutSucceeded() {
+        failures = 0;
+    }
+}

@@ -1,0 +1,10 @@
+# After a purge, one lost table ended a shard's archiving
+
+- **Found by.** A model tester, whose part was the core.
+- **How it showed.** The store lost the swept base's heads, which every node had on its disk. No flush ended again, an emptied member never caught up, and a restore kept nothing.
+  One flipped bit in an older table of the index did the same to archiving, once a merge reached it.
+- **Cause.** No node makes anything of a volume again once a purge has reached it. A merge had no way round a table.
+- **Fix.** A node writes lost heads from its own copy, unless a later purge has left that base behind. At level 5, after three failures of one merge, the leader leaves that merge's oldest table as it is, and the base says so (`DamagedTables`).
+- **Rejected.** Making the table again from editions: its rows have the hashes of the original pages, which are gone.
+- **Tests.** `DamageAfterPurgeTest`, with the planted `lost-heads-stay-lost` and `merge-insists-on-a-lost-table`.
+- **Left.** The events that such a table finds stay unreadable, with an alarm, though their bodies are sound. Leaves of heads that no node has kept still stop the merges of heads.

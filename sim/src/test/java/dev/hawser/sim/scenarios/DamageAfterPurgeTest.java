@@ -1,0 +1,55 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.WipesTest.eraseAndPurge;
+import static dev.hawser.sim.scenarios.WipesTest.flush;
+import static dev.hawser.sim.scenarios.WipesTest.objects;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Request;
+import dev.hawser.engine.archive.Archiver;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** No node can make a purged volume again, so the loss of its tables must not stop the next ones. */
+class DamageAfterPurgeTest {
+    @Test
+    void lostHeadsAreWrittenAgainFromADisk() {
+        Archiving.playArchived((s, _) -> {
+            eraseAndPurge(s);
+            String name = objects(s).name(s.a.boot().store().trims().base(0).base().kept().getLast().object());
+            byte[] lost = Archiving.objects(s).remove(name);
+            archiveOneMore(s);
+            assertArrayEquals(lost, Archiving.objects(s).get(name));
+        });
+    }
+
+    @Test
+    void archivingGoesOnPastALostIndex() {
+        Archiving.playArchived((s, _) -> {
+            eraseAndPurge(s);
+            Base newest = flush(s, Archiver.Depth.VOLUME);
+            // It stays hidden even if a node writes it again.
+            s.world.archive.hide(objects(s).name(newest.index().getFirst().root().object())::equals);
+            archiveOneMore(s);
+            archiveOneMore(s);
+            assertTrue(s.report(s.leader(s.nodes)).alarms().toString().contains("index is damaged"));
+            List<Table> tables = flush(s, Archiver.Depth.VOLUME).index();
+            assertEquals(List.of(newest.index().getFirst()), tables.subList(0, tables.size() - 1));
+        });
+    }
+
+    private static void archiveOneMore(Stage s) {
+        Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "later-" + s.committed(s.a),
+                Request.Append.ANY_VERSION, List.of(Event.binary("e", "", new byte[1]))));
+        CompletableFuture<Void> done = s.leader(s.nodes).boot().engine().archiveFlush(0, Archiver.Depth.EVENTS);
+        s.within(30 * SECOND, "it is archived", done::isDone);
+        s.assume(!done.isCompletedExceptionally());
+    }
+}
