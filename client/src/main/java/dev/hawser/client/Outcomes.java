@@ -6,6 +6,8 @@ import dev.hawser.api.Request;
 
 /** What a caller is told of an append that took several attempts. */
 final class Outcomes {
+    static final Reply.Failure ERASED_BY_EITHER = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+            "the stream is erased, by this request or by an earlier one; send it again for a token");
     static final Reply.Failure SAVED_BY_EITHER = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
             "the events are saved, by this request or by an earlier one; send them again with the same ids for their"
                     + " version");

@@ -221,7 +221,7 @@ final class PendingCall {
             return tally.conclude(anotherMayHaveRun, strict);
         }
         if (anotherMayHaveRun && isInDoubtOf(reply)) {
-            return Outcomes.SAVED_BY_EITHER;
+            return reply instanceof Reply.Erased ? Outcomes.ERASED_BY_EITHER : Outcomes.SAVED_BY_EITHER;
         }
         if (!(reply instanceof Reply.Failure failure)) {
             return reply;

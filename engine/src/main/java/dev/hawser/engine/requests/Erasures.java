@@ -18,9 +18,11 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +37,12 @@ final class Erasures {
     private static final Reply.Failure UNARCHIVED = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
             "the stream is erased, but the archive does not have that yet, so a restore would undo it; retry it");
 
+    private static final int MOST_UNTOLD = 1 << 16;
+
+    private record Untold(LogPosition removal, long term) {}
+
+    /** Whether their streams had events. The first caller who is answered hears that, even if its first try was unknown. */
+    private final SequencedMap<Untold, Boolean> untold = new LinkedHashMap<>();
     private final ShardSet shards;
     private final Loop loop;
     private final Approvals approvals;
@@ -137,7 +145,7 @@ final class Erasures {
             if (!shard.isAnswering() || !shard.row.leadsIn(term)) {
                 end(shard.refusal());
             } else if (removal != null) {
-                confirm(removal.position(), false, true);
+                confirm(removal.position());
             } else if (version == Removal.ERASED_VERSION) {
                 end(shard.refusal());
             } else if (noRoom != null) {
@@ -159,22 +167,34 @@ final class Erasures {
                 }
                 proposer.erased(position.index());
                 if (hadEvents) {
-                    confirm(position, true, false);
+                    confirmFirst(position, true);
                 } else {
                     // Appends went on while it was being approved.
                     lookUp(history -> {
                         boolean hasFirst = history.findVersion(shard.id, streamKey, 1) > 0;
-                        return () -> confirm(position, hasFirst, false);
+                        return () -> confirmFirst(position, hasFirst);
                     }, _ -> end(UNKNOWN));
                 }
             }, () -> end(UNKNOWN));
         }
 
+        private void confirmFirst(LogPosition position, boolean hadEvents) {
+            untold.put(new Untold(position, term), hadEvents);
+            if (untold.size() > MOST_UNTOLD) {
+                untold.pollFirstEntry();
+            }
+            confirm(position);
+        }
+
         /** Nobody is told of an erasure that a restore would undo. */
-        private void confirm(LogPosition position, boolean hadEvents, boolean duplicate) {
-            Reply erased = new Reply.Erased(proposer.token(position, tenantId), hadEvents, duplicate);
+        private void confirm(LogPosition position) {
+            String token = proposer.token(position, tenantId);
             makeWay();
-            archived.await(shard, position.index(), () -> reply.accept(erased), () -> reply.accept(UNARCHIVED));
+            archived.await(shard, position.index(), () -> {
+                // In another term, another leader may have told someone.
+                Boolean hadEvents = untold.remove(new Untold(position, term));
+                reply.accept(new Reply.Erased(token, Boolean.TRUE.equals(hadEvents), hadEvents == null));
+            }, () -> reply.accept(UNARCHIVED));
         }
 
         private void end(Reply answer) {

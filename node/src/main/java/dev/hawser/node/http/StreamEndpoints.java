@@ -44,7 +44,7 @@ final class StreamEndpoints {
         String key = call.key();
         call.target().allow();
         Request.Erase erase = new Request.Erase(key, call.tenant(), call.name("stream name", 4));
-        return backend.write(Passes.sign(erase, backend.cluster(), backend.dateOf(erase)), false)
+        return backend.write(Passes.sign(erase, backend.cluster(), backend.dateOf(erase)), true)
                 .thenApplyAsync(written -> written.respond(Reply.Erased.class,
                         done -> Response.json(200, JsonWriting.object(192, json -> {
                             json.writeStringField("token", done.token());

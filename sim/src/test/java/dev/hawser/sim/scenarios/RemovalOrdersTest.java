@@ -15,6 +15,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.client.Passes;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
@@ -312,6 +313,19 @@ class RemovalOrdersTest {
             r.erase(STREAM);
             ArchiveCertificate archived = s.replica(s.a).log().archived();
             assertTrue(archived != null && archived.through() >= s.a.boot().store().rulings(0).lastRemoval());
+        });
+    }
+
+    @Test
+    void theFirstToHearOfAnErasureIsNotToldThatItIsARepeat() {
+        Removing.play((s, r) -> {
+            s.world.archive.set(Fault.DOWN, 1);
+            assertRefused(r.tryErase(STREAM), ErrorCode.OUTCOME_UNKNOWN);
+            s.world.archive.heal();
+            s.run(10 * SECOND);
+            Reply.Erased first = r.erase(STREAM);
+            assertEquals(List.of(true, false), List.of(first.hadEvents(), first.duplicate()));
+            assertTrue(r.erase(STREAM).duplicate());
         });
     }
 
