@@ -183,7 +183,10 @@ public interface Store extends StoreReads, AutoCloseable {
      */
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit);
 
-    /** A tenant's part of the committed entries in a range, leaving out any that are trimmed. May wait for the disk. */
+    /**
+     * A tenant's part of the committed entries in a range, leaving out any that are trimmed. May wait for the disk, and throws
+     * {@link UnfinishedCountException} if it must be asked again.
+     */
     Usage usage(int shard, Id128 tenant, long after, long through);
 
     /** False for a while after an upgrade, when {@link #streams} would leave some out. Any thread may ask. */

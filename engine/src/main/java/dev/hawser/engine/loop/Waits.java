@@ -14,7 +14,7 @@ public final class Waits {
         private @Nullable Runnable woken;
         private @Nullable Runnable expired;
 
-        Wait(long deadline, Runnable woken, Runnable expired) {
+        public Wait(long deadline, Runnable woken, Runnable expired) {
             this.deadline = deadline;
             this.woken = woken;
             this.expired = expired;

@@ -13,12 +13,10 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica on this node, with the client requests that wait on it. */
@@ -34,8 +32,6 @@ public final class HostedShard implements Observer {
         boolean waitInVain();
     }
 
-    private record CommitWait(long index, Waits.Wait pause) {}
-
     public final int id;
     public final Replica replica;
     public final Row row;
@@ -48,7 +44,7 @@ public final class HostedShard implements Observer {
     private final Loop loop;
     private final boolean startedWhole;
     /** Null while there are none. */
-    private @Nullable List<CommitWait> commitWaits;
+    private @Nullable CommitWaits commitWaits;
     private final Runnable afterCommit = this::afterCommit;
 
     /** With the row's commit, these two let other threads serve token reads without the loop. */
@@ -131,14 +127,14 @@ public final class HostedShard implements Observer {
 
     private void wakeCommitWaits(long through) {
         if (commitWaits != null) {
-            List<CommitWait> due = new ArrayList<>();
-            removeCommitWaits(each -> each.index <= through && due.add(each));
-            due.forEach(each -> each.pause.wake());
+            List<Waits.Wait> due = commitWaits.takeThrough(through);
+            dropCommitWaitsIfEmpty();
+            due.forEach(Waits.Wait::wake);
         }
     }
 
-    private void removeCommitWaits(Predicate<CommitWait> done) {
-        if (commitWaits != null && commitWaits.removeIf(done) && commitWaits.isEmpty()) {
+    private void dropCommitWaitsIfEmpty() {
+        if (commitWaits != null && commitWaits.isEmpty()) {
             commitWaits = null;
             watchCommitsIfNeeded();
         }
@@ -147,10 +143,10 @@ public final class HostedShard implements Observer {
     /** Waits for the commit to reach an index. It also wakes if the replica is dropped. */
     public void awaitCommit(long index, long deadline, Runnable woken, Runnable expired) {
         if (commitWaits == null) {
-            commitWaits = new ArrayList<>(2);
+            commitWaits = new CommitWaits();
             watchCommitsIfNeeded();
         }
-        commitWaits.add(new CommitWait(index, set.waits.until(deadline, woken, expired)));
+        commitWaits.add(index, set.waits.until(deadline, woken, expired));
     }
 
     /** Waits until this replica has committed everything that was committed anywhere before now. */
@@ -217,7 +213,10 @@ public final class HostedShard implements Observer {
                     set::replaceWithEmpty);
             return false;
         }
-        removeCommitWaits(each -> each.pause.isOver());
+        if (commitWaits != null) {
+            commitWaits.forgetEnded();
+            dropCommitWaitsIfEmpty();
+        }
         if (!audit.tick()) {
             return false;
         }

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.NotInMemoryException;
+import dev.hawser.storage.UnfinishedCountException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class Reads {
             "this replica has not reached the token's entry");
     private static final Reply.Failure TOKEN_GIVEN_UP = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
             "the token names an entry that a recovery gave up; append its events again, with the same ids");
+    private static final Reply.Failure STILL_COUNTING = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this tenant's usage is still being counted; ask again, and that goes on");
 
     private final ShardSet set;
     private final Loop loop;
@@ -159,17 +162,28 @@ final class Reads {
 
     /** From any thread. */
     void usage(HostedShard shard, PendingRead pending, Tenant tenant) {
-        loop.post(
-                () -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> inTurn(shard, pending, history -> {
-                    if (history.rulings(shard.id).isDeleted(tenant.id())) {
-                        return Removed.TENANT_DELETED;
-                    }
-                    Usage removed = removedUsage.of(history, shard, tenant.id());
-                    Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
-                    return new Reply.Usage(usage.events(), usage.bytes(),
-                            Math.max(0, usage.events() - removed.events()),
-                            Math.max(0, usage.bytes() - removed.bytes()));
-                }), shard::refusal));
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
+                () -> countUsage(shard, pending, tenant, loop.now() + loop.timeouts.archiveRead()), shard::refusal));
+    }
+
+    private void countUsage(HostedShard shard, PendingRead pending, Tenant tenant, long deadline) {
+        inTurn(shard, pending, history -> {
+            if (history.rulings(shard.id).isDeleted(tenant.id())) {
+                return Removed.TENANT_DELETED;
+            }
+            try {
+                Usage removed = removedUsage.of(history, shard, tenant.id());
+                Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
+                return new Reply.Usage(usage.events(), usage.bytes(), Math.max(0, usage.events() - removed.events()),
+                        Math.max(0, usage.bytes() - removed.bytes()));
+            } catch (UnfinishedCountException more) {
+                if (loop.platform.nanos() - deadline > 0) {
+                    return STILL_COUNTING;
+                }
+                countUsage(shard, pending, tenant, deadline);
+                return null;
+            }
+        });
     }
 
     /** From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5. */

@@ -85,7 +85,7 @@ final class ReadYourWrites extends Check {
                         || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))
                 .toList();
         int given = page.events().size();
-        boolean mayEnd = (isFull(page) || isLate) && given > 0 && given < wanted.size()
+        boolean mayEnd = (isFull(page) || hasReadItsTurn(shard, page) || isLate) && given > 0 && given < wanted.size()
                 && wanted.get(given - 1).index() != wanted.get(given).index();
         List<StoredEvent> expected = wanted.stream().limit(mayEnd ? Math.min(read.limit(), given) : read.limit())
                 .toList();
@@ -102,6 +102,12 @@ final class ReadYourWrites extends Check {
     private static boolean isFull(Reply.Page page) {
         return page.events().stream().mapToLong(stored -> 256 + stored.event().size())
                 .sum() >= Limits.PAGE_BYTES;
+    }
+
+    /** Or once the entries that hold its events have 16 MiB, of which their headers are a little. */
+    private boolean hasReadItsTurn(int shard, Reply.Page page) {
+        return page.events().stream().mapToLong(StoredEvent::index).distinct()
+                .map(index -> 256 + history.log(shard).get((int) index - 1).entry.body().weight()).sum() >= 16 << 20;
     }
 
     /** A listing has each stream in its range that was committed before the call, and invents none. */

@@ -11,6 +11,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Shape;
@@ -123,7 +124,6 @@ class TurnsTest {
     void pagesAndRetriesOfSmallEventsInLargeEntriesTakeSeveralTurns() {
         play(s -> {
             List<Event> stored = storeAudit(s, 24);
-            s.endChecks();
 
             List<Long> versions = new ArrayList<>();
             for (long from = 1; from != 0;) {
@@ -140,6 +140,28 @@ class TurnsTest {
                     new Request.Append(s.key, Stage.TENANT, "audit", Request.Append.ANY_VERSION, stored));
             assertTrue(retry.reply.duplicate());
             assertTrue(retry.mostInOneTask < 20 * MIB, retry.mostInOneTask + " bytes");
+        });
+    }
+
+    /** A trim's edge, or a commit that passes the count, leaves a span of the index that only its entries can tell. */
+    @Test
+    void usageReadsEachEntryOfAnEdgeOnceAndInSeveralTurns() {
+        Archiving.playKeeping((s, archivist) -> {
+            Archiving.archive(s, archivist, 3);
+            Archiving.keepNothing(s);
+            Archiving.trimAll(s, 1);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            Request usage = new Request.Usage(s.key, Stage.TENANT, 0);
+            long before = assertInstanceOf(Reply.Usage.class, s.ask(s.a, usage)).events();
+            IntStream.range(0, 24)
+                    .forEach(_ -> Archiving.commit(s, s.newAppend(Request.Append.ANY_VERSION, DOCUMENT_BYTES)));
+
+            Bill first = new Bill(s, usage);
+            assertEquals(before + 24, assertInstanceOf(Reply.Usage.class, first.reply).events());
+            assertTrue(first.mostInOneTask < 20 * MIB, first.mostInOneTask + " bytes");
+            Bill second = new Bill(s, usage);
+            assertEquals(first.reply, second.reply);
+            assertTrue(second.bytes < MIB, second.bytes + " bytes");
         });
     }
 

@@ -33,7 +33,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The store's read side, which is safe from any thread. */
@@ -53,6 +52,7 @@ final class StoreReader {
     private final Index index;
     private final LogReader log;
     final BatchReader batches;
+    private final SpanCounts spanCounts = new SpanCounts(this);
     private final Consumer<IndexDamagedException> onIndexDamaged;
     private final LongConsumer onRecordDamaged;
 
@@ -141,17 +141,12 @@ final class StoreReader {
         return ask(shard, Usage.NONE, replica -> {
             long first = Math.max(after, replica.trimmedIndex()) + 1;
             TenantRows.Sum sum = index.usage(replica.incarnation, tenant, first, through);
+            long mostRead = EntryMeter.bytes() + EntryMeter.TURN_BYTES;
             return sum.spansLeft().stream().map(span -> span * TenantRows.SPAN_ENTRIES)
-                    .flatMapToLong(start -> LongStream.rangeClosed(Math.max(first, start),
-                            Math.min(through, start + TenantRows.SPAN_ENTRIES - 1)))
-                    .mapToObj(number -> usageOf(shard, tenant, number)).reduce(sum.usage(), Usage::plus);
+                    .map(start -> spanCounts.of(shard, replica, tenant, Math.max(first, start),
+                            Math.min(through, start + TenantRows.SPAN_ENTRIES - 1), mostRead))
+                    .reduce(sum.usage(), Usage::plus);
         });
-    }
-
-    private Usage usageOf(int shard, Id128 tenant, long number) {
-        Location location = locate(shard, number);
-        EntryView entry = location != null && location.owner() == tenant.high() ? view(shard, number) : null;
-        return entry == null ? Usage.NONE : Usage.of(entry, tenant);
     }
 
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
