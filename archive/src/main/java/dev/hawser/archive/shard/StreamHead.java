@@ -10,7 +10,9 @@ import dev.hawser.protocol.log.Removal;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -49,19 +51,30 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
         return null;
     }
 
+    /** The same for those of many streams that the base has. Their pages are fetched together. */
+    public static Map<Id128, StreamHead> newest(PageReader pages, Base base, List<Id128> streams) {
+        Map<Id128, StreamHead> heads = new HashMap<>();
+        Tables.forEachFound(pages, base.heads().stream()
+                .flatMap(table -> streams.stream().map(stream -> new Tables.Probe(table, Keys.head(stream)))).toList(),
+                (value, probe) -> heads.put(streams.get(probe % streams.size()), decode(value)));
+        return heads;
+    }
+
     /** The first few of a tenant's archived streams from a name on, in the order of their names' bytes. */
     public static List<String> names(PageReader pages, Base base, Id128 tenantId, byte[] from, int limit) {
         byte[] prefix = Keys.name(tenantId, new byte[0]);
         TreeSet<Row> found = new TreeSet<>();
         for (Table table : base.heads()) {
             byte[] key = Keys.name(tenantId, from);
-            for (int count = 0; count < limit; count++) {
-                Row row = Tables.ceiling(pages, table, key);
-                if (row == null || Arrays.mismatch(prefix, row.key()) != prefix.length) {
+            for (int count = 0; count < limit;) {
+                List<Row> rows = Tables.restOfLeaf(pages, table, key).stream().limit(limit - count)
+                        .takeWhile(row -> Arrays.mismatch(prefix, row.key()) == prefix.length).toList();
+                if (rows.isEmpty()) {
                     break;
                 }
-                found.add(row);
-                key = Arrays.copyOf(row.key(), row.key().length + 1);
+                found.addAll(rows);
+                count += rows.size();
+                key = Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
             }
         }
         return found.stream().limit(limit).map(row -> Keys.streamOf(row.key())).toList();

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +31,20 @@ public final class Tables {
 
     /** The first row at or after a key. */
     public static @Nullable Row ceiling(PageReader pages, Table table, byte[] key) {
+        List<Row> rows = restOfLeaf(pages, table, key);
+        return rows.isEmpty() ? null : rows.getFirst();
+    }
+
+    /** That row, and those after it on the same page. */
+    public static List<Row> restOfLeaf(PageReader pages, Table table, byte[] key) {
         PageRef at = table.root();
         for (int height = table.height();; height--) {
             TablePage page = pages.decoded(at, TablePage.KIND);
             int place = page.ceiling(key);
-            Row row = place == page.size() ? null : page.rows().get(place);
-            if (row == null || height == 0) {
-                return row;
+            if (place == page.size() || height == 0) {
+                return page.rows().subList(place, page.size());
             }
-            at = row.page();
+            at = page.rows().get(place).page();
         }
     }
 
@@ -82,6 +88,13 @@ public final class Tables {
 
     /** The values that there are, in the order of the probes. For a key that is absent, a filter nearly always spares the leaf. */
     public static List<byte[]> get(PageReader pages, List<Probe> probes) {
+        List<byte[]> values = new ArrayList<>();
+        forEachFound(pages, probes, (value, _) -> values.add(value));
+        return values;
+    }
+
+    /** The same, each with the number of its probe. */
+    public static void forEachFound(PageReader pages, List<Probe> probes, ObjIntConsumer<byte[]> found) {
         List<Descent> descents = new ArrayList<>(probes.size());
         for (Probe probe : probes) {
             boolean sameKey = !descents.isEmpty() && Arrays.equals(descents.getLast().key, probe.key);
@@ -93,13 +106,12 @@ public final class Tables {
             fetchNext(pages, waiting);
             waiting.removeIf(descent -> descent.endsWithoutTheStore(pages));
         }
-        List<byte[]> values = new ArrayList<>();
-        for (Descent descent : descents) {
-            if (descent.value != null) {
-                values.add(descent.value);
+        for (int probe = 0; probe < descents.size(); probe++) {
+            byte[] value = descents.get(probe).value;
+            if (value != null) {
+                found.accept(value, probe);
             }
         }
-        return values;
     }
 
     private static void fetchNext(PageReader pages, List<Descent> waiting) {

@@ -1,5 +1,6 @@
 package dev.hawser.engine.history;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.Shelf;
@@ -11,6 +12,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
@@ -30,10 +32,12 @@ import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -47,9 +51,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One that may fetch is for a single reader, and may throw {@link StoreException}. Nothing that fails is taken for absent.
  */
 public final class History implements StoreReads {
-    /** Of entries, in one task among the scans. A full page of a batch's small events reads 10 MiB. */
-    private static final long TURN_BYTES = 16 << 20;
-    /** The same among short tasks. It lets them read a page's worth. */
+    /** Of entries, in one short task. It lets that read a page's worth. */
     private static final long BRIEF_BYTES = 2L * Limits.PAGE_BYTES;
     private static final Source NOTHING = (_, _, _) -> {
         throw new NeedsArchiveException();
@@ -98,7 +100,7 @@ public final class History implements StoreReads {
 
     @Override
     public boolean hasHadItsTurn() {
-        return isSlow() || (kind == Kind.TURN && EntryMeter.bytes() - readBefore >= TURN_BYTES);
+        return isSlow() || (kind == Kind.TURN && EntryMeter.bytes() - readBefore >= EntryMeter.TURN_BYTES);
     }
 
     /** The store, for a call that reads an entry. */
@@ -196,6 +198,24 @@ public final class History implements StoreReads {
         return archived == null ? head : new Store.Head(archived.version(), archived.index());
     }
 
+    /** As {@link #head} for each. Cold ones lie in no useful order, so one by one each would be a call to the store. */
+    public List<Store.Head> heads(int shard, List<Id128> streamKeys) {
+        List<Store.Head> heads = new ArrayList<>(streamKeys.stream().map(key -> store.head(shard, key)).toList());
+        List<Id128> trimmed = IntStream.range(0, heads.size()).filter(at -> heads.get(at).index() == 0)
+                .mapToObj(streamKeys::get).toList();
+        StoredBase stored = trims.base(shard);
+        Map<Id128, StreamHead> archived = stored == null
+                ? Map.of()
+                : StreamHead.newest(heads(stored), stored.base(), trimmed);
+        for (int at = 0; at < heads.size(); at++) {
+            StreamHead head = archived.get(streamKeys.get(at));
+            if (head != null) {
+                heads.set(at, new Store.Head(head.version(), head.index()));
+            }
+        }
+        return heads;
+    }
+
     @Override
     public void expectVersions(int shard, Id128 streamKey, long first, long last) {
         StoredBase stored = wait == null ? null : trims.base(shard);
@@ -233,6 +253,18 @@ public final class History implements StoreReads {
             return usage(shard, tenant, through);
         }
         return stored == null ? local : local.plus(log(stored).usage(heads(stored), tenant));
+    }
+
+    public long trimmed(int shard) {
+        return trims.trimmed(shard);
+    }
+
+    /** Whether this replica has had that very entry, and has trimmed none after it. It never needs the archive. */
+    public boolean keepsAllAfter(int shard, Anchor entry) {
+        StoredBase stored = trims.base(shard);
+        Store.Slot slot = entry.index() < 1 ? null : store.slot(shard, entry.index());
+        LogPosition position = slot != null ? slot.position() : stored != null ? stored.trimmed() : null;
+        return position != null && entry.fingerprint() != Anchor.UNKNOWN && entry.matches(position.anchor());
     }
 
     /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */

@@ -199,7 +199,7 @@ public final class Appends implements HostedShard.Listener {
         boolean isLocal = why instanceof NotInMemoryException;
         if (loop.now() - append.deadline > 0) {
             append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_LATE);
-        } else if (isLocal) {
+        } else if (isLocal || append.isSave()) {
             lookUp.amongLookups();
         } else {
             lookUp.atTheArchive();

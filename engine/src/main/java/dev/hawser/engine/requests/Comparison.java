@@ -3,7 +3,6 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Counters;
-import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Payer;
@@ -20,7 +19,6 @@ final class Comparison extends Pending {
     private final Appends appends;
     private final HostedShard shard;
     private final ShardSet set;
-    private final Loop loop;
     private final long committed;
     private final long term;
     private final PendingAppend first;
@@ -42,7 +40,6 @@ final class Comparison extends Pending {
         this.set = set;
         this.current = current;
         this.first = first;
-        loop = set.loop;
         committed = shard.committed();
         term = shard.row.term();
     }

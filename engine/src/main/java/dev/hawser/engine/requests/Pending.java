@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's request that has passed {@link RequestHandler}, and is answered exactly once. One thread has it at a time. */
 abstract class Pending {
-    private final LoopView loop;
+    final LoopView loop;
     private final @Nullable Permit permit;
     private final Consumer<Reply> reply;
     private boolean answered;

@@ -62,7 +62,10 @@ final class PendingAppend extends PendingWrite {
 
     @Override
     void lookUp(History history, HostedShard shard) {
-        lookup = AppendLookup.of(history, shard, unsequenced, lookup);
+        AppendLookup pastTheTrim = isSave() && (lookup == null || !lookup.repeats())
+                ? PositionSaves.pastTheTrim(loop, history, shard.id, this)
+                : null;
+        lookup = AppendLookup.of(history, shard, unsequenced, pastTheTrim != null ? pastTheTrim : lookup);
     }
 
     @Override

@@ -8,11 +8,14 @@ import dev.hawser.api.PartialSave;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.Store;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,40 @@ final class PositionSaves {
 
     private static Event withType(Event save, String type) {
         return new Event(save.id(), type, save.data(), save.json(), save.metadata(), save.occurredAt());
+    }
+
+    /**
+     * A lookup that passes over all that is trimmed, if the save's id need not be sought there. Callers choose these ids, so they
+     * may well not rise. Null if an earlier try may be in the archive, and storing this one might undo a rewind.
+     */
+    static @Nullable AppendLookup pastTheTrim(LoopView loop, History history, int shard, PendingAppend save) {
+        long trimmed = history.trimmed(shard);
+        Store.Head head = history.head(shard, save.unsequenced.streamKey());
+        // An earlier try would have raised the version, and would lie after any entry that its cursor has seen.
+        boolean passes = save.expectedVersion != Request.Append.ANY_VERSION
+                ? save.expectedVersion == head.version()
+                : hasSeenAllTrimmed(loop, history, shard, save.unsequenced)
+                        || (head.index() > trimmed && changesNothing(history, shard, save.unsequenced, head.version()));
+        return passes ? new AppendLookup(trimmed, head.version(), false) : null;
+    }
+
+    private static boolean hasSeenAllTrimmed(LoopView loop, History history, int shard, UnsequencedAppend save) {
+        Cursor cursor = Cursor.decodePosition(save.events().getFirst().text(),
+                new Cursor.Feed(loop.cluster().toString(), save.tenant(), null));
+        Tenant tenant = loop.directory.tenant(save.tenant());
+        if (cursor == null || tenant == null) {
+            return false;
+        }
+        int slot = cursor.feed().tenant() == null
+                ? shard
+                : cursor.feed().stream() != null ? 0 : tenant.shards().shards().indexOf(shard);
+        return slot >= 0 && slot < cursor.width() && history.keepsAllAfter(shard, cursor.place(slot).seen());
+    }
+
+    private static boolean changesNothing(History history, int shard, UnsequencedAppend save, long version) {
+        Event newest = SavedPosition.save(history, shard, save.streamKey(), version);
+        Event event = save.events().getFirst();
+        return Arrays.equals(newest.data(), event.data()) && Arrays.equals(newest.metadata(), event.metadata());
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds one shard's page of a tenant's streams from the index alone. It may wait for the disk. */
 final class StreamLists {
     private static final byte[] RESERVED = utf8(Limits.RESERVED_PREFIX);
+    /** As many as the store is asked for at once. */
+    private static final int HEADS_TOGETHER = 128;
 
     private StreamLists() {}
 
@@ -35,8 +37,8 @@ final class StreamLists {
             return Removed.TENANT_DELETED;
         }
         List<String> names = names(store, request, tenant.id());
-        List<StreamHead> heads = names.stream().limit(request.limit()).map(name -> new StreamHead(name,
-                store.head(request.shard(), UnsequencedAppend.streamKey(tenant.id(), name)).version())).toList();
+        List<StreamHead> heads = heads(store, request.shard(), tenant.id(),
+                names.subList(0, Math.min(names.size(), request.limit())));
         if (heads.stream().anyMatch(head -> head.version() == 0)) {
             // A name is indexed after its head, so the replica has been dropped or the index is wrong.
             throw new DamagedException(request.shard(), 0);
@@ -45,6 +47,18 @@ final class StreamLists {
                 .map(head -> head.version() == Removal.ERASED_VERSION ? new StreamHead(head.name(), 0) : head).toList(),
                 names.size() > heads.size());
         return pending.mayKeep(Footprint.of(page)) ? page : pending.outOfMemory();
+    }
+
+    /** Of all the names, or of the first ones if the archive is slow. */
+    private static List<StreamHead> heads(History store, int shard, Id128 tenantId, List<String> names) {
+        List<Id128> keys = names.stream().map(name -> UnsequencedAppend.streamKey(tenantId, name)).toList();
+        List<StreamHead> heads = new ArrayList<>();
+        while (heads.size() < names.size() && (heads.isEmpty() || !store.isSlow())) {
+            List<Id128> some = keys.subList(heads.size(), Math.min(keys.size(), heads.size() + HEADS_TOGETHER));
+            store.heads(shard, some)
+                    .forEach(head -> heads.add(new StreamHead(names.get(heads.size()), head.version())));
+        }
+        return heads;
     }
 
     /** One more than the limit, if there are so many. Reserved names are only for a prefix that asks for them. */

@@ -77,6 +77,27 @@ class ColdStreamsTest {
         });
     }
 
+    private static void assertWaitsFewTimes(Stage s, Machine at, Request request) {
+        at.boot().engine().histories().dropCaches();
+        long before = s.world.archive.count(FaultyStore.Fault.SLOW);
+        Reply reply = s.ask(at, request);
+        long calls = s.world.archive.count(FaultyStore.Fault.SLOW) - before;
+        assertTrue(!(reply instanceof Reply.Failure) && calls < 60, calls + " calls for " + reply.getClass());
+    }
+
+    /** Each call to the store takes a quarter of a second. */
+    @Test
+    void aSlowStoreIsAskedForManyAtOnce() {
+        playCold((s, _) -> {
+            s.world.archive.set(FaultyStore.Fault.SLOW, 1);
+            List<StreamAppend> parts = IntStream.range(0, Limits.APPEND_STREAMS)
+                    .mapToObj(at -> new StreamAppend("invoice-" + at, 1, List.of(Event.json("e2", "", "2")))).toList();
+            assertWaitsFewTimes(s, s.leader(members(s)), new Request.Atomic(s.key, Stage.TENANT, parts));
+            assertWaitsFewTimes(s, followers(s).getFirst(),
+                    new Request.Streams(s.key, Stage.TENANT, 0, "", "invoice-2", Limits.PAGE_EVENTS));
+        });
+    }
+
     @Test
     void inAnOutageTheyAreUnavailableAndNothingElseIs() {
         playCold((s, _) -> {

@@ -1,0 +1,93 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.commit;
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Cursor;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A position's oldest save has the greatest id, as a random one or a fast clock's has, and is trimmed. */
+class SavesInAnOutageTest {
+    private static final long ANY = Request.Append.ANY_VERSION;
+
+    private static Cursor start(Stage s) {
+        return Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
+    }
+
+    private static Cursor end(Stage s) {
+        commit(s, s.newAppend());
+        Cursor cursor = start(s);
+        cursor.moveTo(Cursor.Place.after(0, s.last(s.leader(members(s))).anchor()));
+        return cursor;
+    }
+
+    private static Reply save(Stage s, String id, Cursor cursor, long expectedVersion) {
+        return s.ask(s.leader(members(s)),
+                new Request.Append(s.key, Stage.TENANT, Limits.POSITION_PREFIX + "mailer", expectedVersion, List.of(
+                        Event.binary(id, Limits.POSITION_TYPE, cursor.text().getBytes(StandardCharsets.US_ASCII)))));
+    }
+
+    private static long version(Reply reply) {
+        return assertInstanceOf(Reply.Appended.class, reply, reply::toString).version();
+    }
+
+    /** The position has been rewound to the start by version 2, which the nodes have. */
+    private static void play(Consumer<Stage> before, Consumer<Stage> inTheOutage) {
+        Archiving.play(s -> {
+            before.accept(s);
+            Archiving.trimAll(s, 1);
+            assertEquals(2, version(save(s, "zzz", start(s), 1)));
+            s.world.archive.set(Fault.DOWN, 1);
+            members(s).forEach(member -> member.boot().engine().histories().dropCaches());
+            inTheOutage.accept(s);
+        });
+    }
+
+    private static void play(Consumer<Stage> inTheOutage) {
+        play(s -> assertEquals(1, version(save(s, "zz", start(s), ANY))), inTheOutage);
+    }
+
+    @Test
+    void oneAtTheCurrentVersionIsStored() {
+        play(s -> assertEquals(3, version(save(s, "a", start(s), 2))));
+    }
+
+    @Test
+    void soIsOneThatChangesNothing() {
+        play(s -> assertEquals(3, version(save(s, "a", start(s), ANY))));
+    }
+
+    @Test
+    void soIsOneOfACursorPastTheTrimButOnlyOnce() {
+        play(s -> {
+            Cursor end = end(s);
+            assertEquals(3, version(save(s, "a", end, ANY)));
+            assertEquals(4, version(save(s, "b", start(s), 3)));
+            assertEquals(3, version(save(s, "a", end, ANY)));
+        });
+    }
+
+    @Test
+    void butALateTryOfATrimmedSaveNeverUndoesTheRewind() {
+        Cursor[] old = new Cursor[1];
+        play(s -> {
+            old[0] = end(s);
+            assertEquals(1, version(save(s, "zz", old[0], ANY)));
+        }, s -> {
+            assertTrue(assertInstanceOf(Reply.Failure.class, save(s, "zz", old[0], ANY)).isOfTheArchive());
+            s.world.archive.heal();
+            assertEquals(1, version(save(s, "zz", old[0], ANY)));
+        });
+    }
+}
