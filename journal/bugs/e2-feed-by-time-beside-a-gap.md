@@ -6,5 +6,8 @@
   events that the times admit, and nobody knows that of removed ones.
 - **Fix.** The last event that a feed carries of an entry has the place after that entry.
 - **Test.** `GapsTest.aPageByTimeAndTypeMovesPastAnEntryWithAGap`.
-- **Open: the repeat.** A place must count all of the feed's events in the entry, whatever their times. The node must then say which it left out, and the cursor which count it holds. Both need level 5.
-  Having a gap count only admitted events fails after a purge, which must destroy those times. `GapsTest.aPlaceWithinAnEntryOutlivesAnErasure` is expected to fail.
+- **Fix of the repeat.** From level 5 a page by time gives each event's rank among all the feed's events in its entry, and a place holds that. Having a gap count only admitted events
+  would fail after a purge, which must destroy those times. A place in an entry's first stream keeps the old form if nothing before it was left out, since no removal can change that count.
+- **Tests of that.** `GapsTest.aPlaceWithinAnEntryOutlivesAnErasure`, and `ReadersTest`.
+- **Cost.** Two or three bytes for each event of such a page. A Java client of an earlier release refuses a cursor with a ranked place, and a wide group saves those whole.
+  A cursor from below level 5 can still repeat events, once: it does not hold the count.

@@ -32,12 +32,14 @@ public final class Cursor {
     private static final int FORMAT = 3;
     /** A feed's filter, and then a cursor in one of the formats above. */
     private static final int FILTERED = 4;
+    /** The same, if a place {@linkplain Place#isRanked is ranked}. An earlier release would skip the rest of its entry. */
+    private static final int FILTERED_AND_RANKED = 5;
     private static final int CHECK_BYTES = 9;
     private static final int MOST_SHARDS = 1 << 16;
     private static final int HAS_SKIP = 1;
     private static final int HAS_FINGERPRINT = 2;
     private static final int FLAG_BITS = 2;
-    static final long INDEX_LIMIT = WireReader.MAX_NUMBER >> FLAG_BITS;
+    private static final long INDEX_LIMIT = WireReader.MAX_NUMBER >> FLAG_BITS;
     private static final int LEAST_MARK = 1 << 23;
 
     /**
@@ -54,12 +56,16 @@ public final class Cursor {
 
     /**
      * A place in one shard: past every entry up to {@code after}, and past {@code skip} of the feed's events in the next one.
+     * That counts only the events that the feed's times admit, unless the place {@linkplain #isRanked is ranked}.
      *
      * @param slot the shard's rank among the feed's shards
      * @param fingerprint that of {@link #seen()}
      * @param history likewise
      */
     public record Place(int slot, long after, int skip, int fingerprint, int history) {
+        /** Added to the {@code skip} of a ranked place. No entry has so many events. */
+        private static final int RANKED = 1 << 20;
+
         /** The place just after an entry. */
         public static Place after(int slot, Anchor entry) {
             return new Place(slot, entry.index(), 0, entry.fingerprint(), entry.history());
@@ -70,6 +76,16 @@ public final class Cursor {
             return new Place(slot, entry.index() - 1, events, entry.fingerprint(), entry.history());
         }
 
+        /** The place after the event that has this {@linkplain Reply.FeedPage#ranks rank} in an entry. */
+        public static Place atRank(int slot, Anchor entry, int rank) {
+            return within(slot, entry, RANKED + rank);
+        }
+
+        /** Whether it counts its entry's events whatever their times, and so means the same once some are removed. */
+        public boolean isRanked() {
+            return skip > RANKED;
+        }
+
         /** The last entry that the reader has seen, whole or in part. */
         public Anchor seen() {
             return new Anchor(skip == 0 ? after : after + 1, fingerprint, history);
@@ -77,6 +93,20 @@ public final class Cursor {
 
         public boolean isBefore(Place other) {
             return after != other.after ? after < other.after : skip < other.skip;
+        }
+
+        /** By itself, as a partial save or a ticket has it. */
+        public void write(WireWriter out) {
+            seen().write(out.number(slot).number(skip));
+            out.number(Integer.toUnsignedLong(history));
+        }
+
+        public static Place read(WireReader in) {
+            int slot = in.smallNumber();
+            int skip = in.smallNumber();
+            Anchor seen = Anchor.read(in).in(Anchor.readBits(in));
+            WireReader.require(seen.index() < INDEX_LIMIT && (skip == 0 || seen.index() > 0), "index out of range");
+            return skip == 0 ? after(slot, seen) : within(slot, seen, skip);
         }
     }
 
@@ -126,7 +156,7 @@ public final class Cursor {
 
     private static Cursor read(WireReader in, Feed expected) {
         int format = in.u8();
-        FeedFilter filter = format == FILTERED ? FeedFilter.read(in) : FeedFilter.NONE;
+        FeedFilter filter = format == FILTERED || format == FILTERED_AND_RANKED ? FeedFilter.read(in) : FeedFilter.NONE;
         WireReader.require(filter.problem() == null, "no feed has this filter");
         format = filter.isEmpty() ? format : in.u8();
         WireReader.require(format >= FORMAT_1 && format <= FORMAT, "unknown format");
@@ -246,7 +276,10 @@ public final class Cursor {
         boolean marksTurn = marks && Arrays.stream(places).anyMatch(place -> place.skip > 0)
                 && Arrays.stream(places).noneMatch(Cursor::takesMark)
                 && places.length <= Integer.MAX_VALUE / (2 * LEAST_MARK);
-        WireWriter out = feed.filter.isEmpty() ? new WireWriter() : feed.filter.write(new WireWriter().u8(FILTERED));
+        WireWriter out = new WireWriter();
+        if (!feed.filter.isEmpty()) {
+            feed.filter.write(out.u8(Arrays.stream(places).anyMatch(Place::isRanked) ? FILTERED_AND_RANKED : FILTERED));
+        }
         out.u8(named ? FORMAT : FORMAT_2)
                 .optional(feed.stream, (name, to) -> to.string(name))
                 .number(turn + (long) (marksTurn ? markIn(Arrays.asList(places)) : pagesInTurn) * places.length);

@@ -34,8 +34,13 @@ final class EventTimes {
     /** Writes nothing unless an event has a time. */
     static void write(List<StoredEvent> events, WireWriter out) {
         if (anyStored(events)) {
-            events.forEach(stored -> out.optional(stored.event().occurredAt(), EventEncoding::writeTime));
+            writeAll(events, out);
         }
+    }
+
+    /** For a field that another follows. */
+    static void writeAll(List<StoredEvent> events, WireWriter out) {
+        events.forEach(stored -> out.optional(stored.event().occurredAt(), EventEncoding::writeTime));
     }
 
     /** The events with the times that follow, if any do. */

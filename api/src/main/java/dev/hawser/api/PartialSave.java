@@ -56,25 +56,12 @@ public record PartialSave(int depth, int turn, int pagesInTurn, List<Cursor.Plac
 
     public String text() {
         return MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(new WireWriter().number(depth).number(turn)
-                .number(pagesInTurn).list(places, PartialSave::write).toBytes());
-    }
-
-    private static void write(Cursor.Place place, WireWriter out) {
-        place.seen().write(out.number(place.slot()).number(place.skip()));
-        out.number(Integer.toUnsignedLong(place.history()));
+                .number(pagesInTurn).list(places, Cursor.Place::write).toBytes());
     }
 
     private static PartialSave read(WireReader in) {
         int depth = in.smallNumber();
         WireReader.require(depth >= 1 && depth <= MOST_DEPTH, "too far from a whole cursor");
-        return new PartialSave(depth, in.smallNumber(), in.smallNumber(), in.list(MOST_PLACES, PartialSave::readPlace));
-    }
-
-    private static Cursor.Place readPlace(WireReader in) {
-        int slot = in.smallNumber();
-        int skip = in.smallNumber();
-        Anchor seen = Anchor.read(in).in(Anchor.readBits(in));
-        WireReader.require(seen.index() < Cursor.INDEX_LIMIT && (skip == 0 || seen.index() > 0), "index out of range");
-        return skip == 0 ? Cursor.Place.after(slot, seen) : Cursor.Place.within(slot, seen, skip);
+        return new PartialSave(depth, in.smallNumber(), in.smallNumber(), in.list(MOST_PLACES, Cursor.Place::read));
     }
 }

@@ -3,9 +3,11 @@ package dev.hawser.api;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /** A node's answer to a {@link Request}. */
@@ -140,15 +142,22 @@ public sealed interface Reply {
      * @param history the {@linkplain Anchor#history history} of them all
      * @param breaks in order, the places in {@code events} at which another append begins within one entry.
      * @param gaps in log order, the removed events that it has passed
+     * @param ranks for a feed by time, from level 5: each event's number among the feed's events in its entry, counting those that
+     *     are removed or that the times leave out. Otherwise empty.
      */
     record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors,
-            int history, List<Integer> breaks, List<Gap> gaps) implements Reply {
+            int history, List<Integer> breaks, List<Gap> gaps, List<Integer> ranks) implements Reply {
         public FeedPage {
             for (Anchor anchor : anchors) {
                 if (anchor.history() != Anchor.UNKNOWN) {
                     throw new IllegalArgumentException("a page names its anchors' history once");
                 }
             }
+        }
+
+        public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors, int history,
+                List<Integer> breaks, List<Gap> gaps) {
+            this(events, through, more, anchors, history, breaks, gaps, List.of());
         }
 
         public FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors, int history,
@@ -169,7 +178,30 @@ public sealed interface Reply {
         }
 
         public FeedPage in(int ofHistory) {
-            return new FeedPage(events, through, more, anchors, ofHistory, breaks, gaps);
+            return new FeedPage(events, through, more, anchors, ofHistory, breaks, gaps, ranks);
+        }
+
+        /** With only the events at some places. What lies outside {@code after} and {@code end} has no gap in it. */
+        public FeedPage part(IntPredicate keeps, long after, long end, boolean goesOn) {
+            List<StoredEvent> kept = new ArrayList<>();
+            List<Integer> keptBreaks = new ArrayList<>();
+            List<Integer> keptRanks = new ArrayList<>();
+            boolean ended = false;
+            for (int place = 0; place < events.size(); place++) {
+                if (keeps.test(place)) {
+                    if (ended && !kept.isEmpty() && kept.get(kept.size() - 1).index() == events.get(place).index()) {
+                        keptBreaks.add(kept.size());
+                    }
+                    kept.add(events.get(place));
+                    if (!ranks.isEmpty()) {
+                        keptRanks.add(ranks.get(place));
+                    }
+                    ended = false;
+                }
+                ended |= !breaks.isEmpty() && endsAppend(place);
+            }
+            return new FeedPage(kept, end, goesOn, anchors, history, keptBreaks,
+                    gaps.stream().filter(gap -> gap.index() > after && gap.index() <= end).toList(), keptRanks);
         }
 
         /** Whether the event at this place is the page's last of its entry. */
@@ -196,7 +228,10 @@ public sealed interface Reply {
                 out.bool(true).list(gaps, Gap::write);
             }
             out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
-            if (EventTimes.anyStored(events)) {
+            if (!ranks.isEmpty()) {
+                EventTimes.writeAll(events, out.number(Integer.toUnsignedLong(history)).numbers(breaks));
+                out.numbers(ranks);
+            } else if (EventTimes.anyStored(events)) {
                 EventTimes.write(events, out.number(Integer.toUnsignedLong(history)).numbers(breaks));
             } else if (!breaks.isEmpty()) {
                 out.number(Integer.toUnsignedLong(history)).numbers(breaks);
@@ -213,8 +248,11 @@ public sealed interface Reply {
             }
             List<Integer> breaks = in.numbers(most);
             WireReader.require(!breaks.isEmpty() || in.hasMore(), "an empty list of breaks is left out");
-            return new FeedPage(EventTimes.read(page.events, in), page.through, page.more, page.anchors, page.history,
-                    breaks, gaps);
+            List<StoredEvent> events = EventTimes.read(page.events, in);
+            boolean ranked = in.hasMore();
+            List<Integer> ranks = ranked ? in.numbers(most) : List.of();
+            WireReader.require(!ranked || (!ranks.isEmpty() && ranks.size() == events.size()), "a rank for each event");
+            return new FeedPage(events, page.through, page.more, page.anchors, page.history, breaks, gaps, ranks);
         }
     }
 

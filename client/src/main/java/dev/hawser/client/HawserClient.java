@@ -1,7 +1,9 @@
 package dev.hawser.client;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
@@ -38,13 +40,16 @@ public final class HawserClient implements AutoCloseable {
     private final String key;
     private final long timeoutNanos;
     private final int node;
+    private final PageEnds pageEnds;
 
-    private HawserClient(IoThreadGroup ioThreads, ClientThreads scheduler, String key, long timeoutNanos, int node) {
+    private HawserClient(IoThreadGroup ioThreads, ClientThreads scheduler, PageEnds pageEnds, String key,
+            long timeoutNanos, int node) {
         this.ioThreads = ioThreads;
         this.scheduler = scheduler;
         this.key = key;
         this.timeoutNanos = timeoutNanos;
         this.node = node;
+        this.pageEnds = pageEnds;
     }
 
     public static HawserClient connect(Profile profile) {
@@ -82,7 +87,8 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private static HawserClient start(IoThreadGroup ioThreads, ClientOptions options) {
-        return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread, ioThreads::isLinkBusy), "",
+        return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread, ioThreads::isLinkBusy),
+                new PageEnds(), "",
                 options.timeout().toNanos(), 0);
     }
 
@@ -103,17 +109,18 @@ public final class HawserClient implements AutoCloseable {
 
     /** A view that shares this client's connections, under another credential. */
     public HawserClient withKey(String credential) {
-        return new HawserClient(ioThreads, scheduler, credential, timeoutNanos, node);
+        return new HawserClient(ioThreads, scheduler, pageEnds, credential, timeoutNanos, node);
     }
 
     /** A view that shares this client's connections, with another deadline for each call. */
     public HawserClient withTimeout(Duration timeout) {
-        return new HawserClient(ioThreads, scheduler, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
+        return new HawserClient(ioThreads, scheduler, pageEnds, key, ClientOptions.checkTimeout(timeout).toNanos(),
+                node);
     }
 
     /** A view whose requests go to one node only, and report that node's refusal. With 0, any node may serve. */
     public HawserClient atNode(int id) {
-        return new HawserClient(ioThreads, scheduler, key, timeoutNanos, id);
+        return new HawserClient(ioThreads, scheduler, pageEnds, key, timeoutNanos, id);
     }
 
     /** Appends the events to a stream, all or none. Repeating them returns the first result. */
@@ -208,11 +215,12 @@ public final class HawserClient implements AutoCloseable {
     }
 
     /**
-     * Reads one shard's events after an index, in log order.
+     * Reads one shard's events after an index, in log order. Saves of positions are left out, so a page may have none.
      *
      * @param tenant null for every tenant, which takes a credential for all of them
      * @param stream null for every stream
-     * @param after an index. It cannot show its history, so past the cut of a restore or a recovery it gets {@code LOST_IN_RESTORE}: use a cursor.
+     * @param after 0, or a page's {@code through}. Only this client knows which history that was read in, so keep a cursor instead across
+     *     restarts: any other index gets {@code LOST_IN_RESTORE} past the cut of a restore or a recovery.
      * @param wait how long to wait if there are none, on top of the timeout; with zero the read is linearizable
      */
     public Reply.FeedPage feed(@Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
@@ -223,7 +231,14 @@ public final class HawserClient implements AutoCloseable {
     public CompletableFuture<Reply.FeedPage> feedAsync(@Nullable String tenant, @Nullable String stream, int shard,
             long after, int limit, Duration wait) {
         int waitMillis = (int) Math.min(wait.toMillis(), Integer.MAX_VALUE);
-        return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis), Reply.FeedPage.class);
+        Anchor seen = pageEnds.at(new PageEnds.End(tenant, stream, shard, after));
+        return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis, seen), Reply.FeedPage.class,
+                page -> {
+                    pageEnds.note(new PageEnds.End(tenant, stream, shard, page.through()),
+                            page.anchorAt(page.through()));
+                    return page.part(place -> !page.events().get(place).stream().startsWith(Limits.RESERVED_PREFIX), 0,
+                            page.through(), page.more());
+                });
     }
 
     /**

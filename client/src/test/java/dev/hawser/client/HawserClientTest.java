@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
@@ -19,9 +20,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HawserClientTest extends ClientFixture {
@@ -192,5 +195,18 @@ class HawserClientTest extends ClientFixture {
         client.close();
         own.join();
         assertFails(ErrorCode.UNAVAILABLE, () -> client.locate("t"));
+    }
+
+    @Test
+    void aFeedByIndexLeavesOutSavesAndShowsWhichHistoryItsLastPageWasOf() {
+        List<StoredEvent> events = Stream.of("s", Limits.POSITION_PREFIX + "mailer")
+                .map(stream -> new StoredEvent("t", stream, 1, stream.length(), 0, event("e").get(0))).toList();
+        List<Anchor> seen = new CopyOnWriteArrayList<>();
+        cluster.script = (node, request) -> request instanceof Request.Feed feed && seen.add(feed.seen())
+                ? new Reply.FeedPage(events, 30, true, List.of(new Anchor(30, 7)), 9)
+                : null;
+        assertEquals(events.subList(0, 1), client.feed("t", null, 0, 0, 10, Duration.ZERO).events());
+        client.withTimeout(Duration.ofMinutes(1)).feed("t", null, 0, 30, 10, Duration.ZERO);
+        assertEquals(new Anchor(30, 7, 9), seen.get(seen.size() - 1));
     }
 }

@@ -9,9 +9,11 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.client.VersionConflictException;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Group;
+import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.Worker;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
@@ -171,7 +173,9 @@ public final class ReadCommand extends HawserCommand {
         PositionSaver saver = position == null ? null : new PositionSaver(feeds.positions(tenant), position);
         String start = saver == null ? cursor : saver.cursor();
         if (start == null && isEnd(where) && group == null) {
-            start = feeds.end(scope);
+            start = position == null
+                    ? feeds.end(scope)
+                    : feeds.positions(tenant).startAtEnd(position, scope, acceptLoss);
             if (saver != null) {
                 saver.delivered(start);
             }
@@ -186,6 +190,8 @@ public final class ReadCommand extends HawserCommand {
             // The other workers of a sound position are left alone.
             if (saved != null && !feeds.acceptLoss(scope, saved).equals(saved)) {
                 feeds.positions(tenant).acceptLoss(group);
+            } else if (saved == null && acceptLoss && isEnd(where)) {
+                beginAtEnd(feeds.positions(tenant), group, scope);
             }
             work(feeds,
                     new Group(tenant, group, scope, isEnd(where), (int) Math.min(limit, Limits.PAGE_EVENTS),
@@ -204,6 +210,17 @@ public final class ReadCommand extends HawserCommand {
             feed.follow(start, from());
         } else {
             feed.printExisting(start);
+        }
+    }
+
+    private static void beginAtEnd(Positions positions, String name, FeedScope scope) {
+        Positions.Saved old = positions.load(name);
+        try {
+            if (old.cursor() == null) {
+                positions.save(name, positions.startAtEnd(name, scope, true), old.version());
+            }
+        } catch (VersionConflictException anotherWorkerWasFirst) {
+            // The group goes on from that one's place.
         }
     }
 

@@ -16,6 +16,9 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
     /** A wait of 1 ms rather than 0 spares the round trip to a majority, where any committed prefix will do. */
     static final int ANY_PREFIX = 1;
 
+    private static final Reply.Failure UNRANKED = Reply.Failure.of(ErrorCode.BEHIND,
+            "the cursor needs level 5, and the node that answered has yet to hear of it");
+
     int width() {
         return ids.size();
     }
@@ -45,9 +48,15 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
 
     private CompletableFuture<Fetched> digest(Cursor.Place from, CompletableFuture<Reply> asked,
             Function<Slice, Fetched> keep) {
-        return asked.thenApply(reply -> reply instanceof Reply.Failure failure
-                ? new Fetched.Refused(failure)
-                : keep.apply(Slice.of(from, (Reply.FeedPage) reply, scope)));
+        return asked.thenApply(reply -> {
+            if (reply instanceof Reply.Failure failure) {
+                return new Fetched.Refused(failure);
+            }
+            Reply.FeedPage page = (Reply.FeedPage) reply;
+            return from.isRanked() && page.ranks().size() < page.events().size()
+                    ? new Fetched.Refused(UNRANKED)
+                    : keep.apply(Slice.of(from, page, scope));
+        });
     }
 
     private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen, int mostBytes) {

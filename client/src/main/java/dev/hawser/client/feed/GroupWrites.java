@@ -42,6 +42,10 @@ final class GroupWrites {
     }
 
     private boolean writePart(PartialSave part, SaveId id, long version) {
+        // A worker of an earlier release refuses such a place only in a whole cursor.
+        if (part.places().stream().anyMatch(Cursor.Place::isRanked)) {
+            return false;
+        }
         try {
             Positions.settle(positions.write(name, part.text(), Roster.NONE, id, version));
             return true;

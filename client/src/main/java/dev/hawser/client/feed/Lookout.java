@@ -25,7 +25,7 @@ final class Lookout {
     /** A ticket carries only how far a look has come, so one is given this long to get somewhere. */
     private static final int LAST_LOOK_MILLIS = 1000;
     /** As {@code since}: the watch begins again at the next meeting. */
-    private static final long NOT_YET = Long.MAX_VALUE;
+    static final long NOT_YET = Long.MAX_VALUE;
 
     /** @param since when that save was first seen, or else when an event was first seen waiting */
     record Watch(long id, long wroteAt, long since, boolean eventWaits) {}

@@ -199,10 +199,31 @@ public final class Positions {
                 return null;
             }
             String kept = feeds.acceptLoss(scope, cursor);
-            return kept.equals(cursor) && old.roster.members().isEmpty() ? null : kept;
+            // A worker may be waiting whose joining was lost, so the roster need not show it.
+            return kept.equals(cursor) && old.roster.founded() == 0 ? null : kept;
         });
         Saved saved = rewound == null ? load(name) : rewound;
         return saved.cursor == null ? null : saved;
+    }
+
+    /**
+     * The cursor for a reader that begins at the feed's end because this name holds nothing. After a restore or a recovery of the name's
+     * shard, it may hold nothing because its saves were lost, and the end would skip the events since.
+     *
+     * @param acceptsLoss whether it then begins at that shard's cut, and at the start of any other
+     * @throws HawserException {@code LOST_IN_RESTORE} if not, and there are such events
+     */
+    public String startAtEnd(String name, FeedScope scope, boolean acceptsLoss) {
+        String end = feeds.end(scope);
+        String cut = feeds.beforeLoss(tenant, stream(name), scope);
+        if (cut == null || !feeds.isShortOf(scope, cut, end)) {
+            return end;
+        } else if (!acceptsLoss) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "the position '" + name
+                    + "' holds nothing, but a restore or a recovery may have lost it, and starting at the end would then skip events."
+                    + " Accept the loss or start at the beginning; or, if the name is new, first reset it to a cursor of the feed's end"));
+        }
+        return cut;
     }
 
     /** Saves over whatever others save meanwhile, unless the change gives null. */
@@ -226,7 +247,7 @@ public final class Positions {
 
     /**
      * Saves only if nobody else has since {@code expectedVersion}, which fences a second reader of the same name. This
-     * form can also rewind the position. After an unknown outcome, repeat the call through the same {@link Feeds}.
+     * form can also rewind the position. After either form's unknown outcome, repeat the call through the same {@link Feeds}.
      */
     public Saved save(String name, String cursor, long expectedVersion) {
         scheduler.requireMayBlock();
@@ -270,6 +291,17 @@ public final class Positions {
         // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
+        if (last != null && last.expectedVersion == Request.Append.ANY_VERSION
+                && expectedVersion == last.expectedVersion
+                && !last.cursor.equals(cursor)) {
+            // No version fences that save, so it could arrive after a reset. Once it is stored, it would be a duplicate.
+            return append(name, last.cursor, roster, last.eventId, expectedVersion).handle((saved, error) -> {
+                if (error != null && unsettled.containsKey(position)) {
+                    throw error instanceof CompletionException wrapped ? wrapped : new CompletionException(error);
+                }
+                return position;
+            }).thenCompose(settled -> append(name, cursor, roster, eventId, expectedVersion));
+        }
         // Workers read the position after a failure, and may then write another roster beside the same cursor.
         boolean repeatable = !SaveId.parse(eventId).namesBatch();
         boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
@@ -280,7 +312,6 @@ public final class Positions {
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Failure failure && repeatable
-                            && expectedVersion != Request.Append.ANY_VERSION
                             && (failure.code() == ErrorCode.OUTCOME_UNKNOWN
                                     || (isRetry && failure.code().isPassing()))) {
                         unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));

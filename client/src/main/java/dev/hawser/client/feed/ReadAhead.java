@@ -7,7 +7,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.Scheduler;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,15 +175,10 @@ public final class ReadAhead {
         while (to < events.size() && source.position(events.get(to)) == source.position(events.get(to - 1))) {
             to++;
         }
-        List<Integer> breaks = new ArrayList<>();
-        for (int place : page.breaks()) {
-            if (place > from && place < to) {
-                breaks.add(place - from);
-            }
-        }
         long through = to == events.size() ? page.through() : source.position(events.get(to - 1));
-        return new Reply.FeedPage(events.subList(from, to), through, true, page.anchors(), page.history(), breaks,
-                page.gaps().stream().filter(gap -> gap.index() > after && gap.index() <= through).toList());
+        int first = from;
+        int end = to;
+        return page.part(place -> place >= first && place < end, after, through, true);
     }
 
     /** Drops every page that it holds. */

@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
  * @param filtered whether it has passed what a reader should not have to pass again: events of other types, or a long stretch that
  *     its filter left out
  * @param bare whether the page had no event or gap at all
- * @param unranked the entries that have no place within them. Nobody knows which of their removed events a filter by time would count.
+ * @param unranked the entries that have no place within them. Below level 5 a feed by time counts only the events that it admits,
+ *     which nobody knows of removed ones.
  */
 record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, Cursor.Place end, boolean more,
         boolean filtered, boolean bare, List<Gap> gaps, Set<Long> unranked) implements Fetched {
@@ -36,21 +37,29 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, BitSet ends, C
         List<Cursor.Place> places = new ArrayList<>();
         BitSet ends = new BitSet();
         int shown = 0;
+        boolean ranked = false;
         Map<Long, List<Gap>> gaps = page.gaps().isEmpty()
                 ? Map.of()
                 : page.gaps().stream().collect(Collectors.groupingBy(Gap::index));
-        Set<Long> unranked = scope.filter().hasTimes() ? gaps.keySet() : Set.of();
+        Set<Long> unranked = scope.filter().hasTimes() && page.ranks().isEmpty() ? gaps.keySet() : Set.of();
         boolean filtered = !scope.filter().isEmpty() && page.through() / STRETCH > from.after() / STRETCH;
         for (int i = 0; i < all.size(); i++) {
             StoredEvent event = all.get(i);
             shown = i == 0 || page.endsEntry(i - 1) ? 1 : shown + 1;
             int rank = gaps.isEmpty() ? shown : rank(shown, gaps.getOrDefault(event.index(), List.of()));
-            boolean seen = event.index() == from.after() + 1 && rank <= from.skip();
+            // An entry's first stream needs no rank unless its times leave something out, and earlier releases can read that place.
+            ranked = !page.ranks().isEmpty() && (page.ranks().get(i) != shown
+                    || (shown > 1 && (ranked || !event.stream().equals(all.get(i - 1).stream()))));
+            boolean seen = event.index() == from.after() + 1 && (from.isRanked()
+                    ? !from.isBefore(Cursor.Place.atRank(from.slot(), from.seen(), page.ranks().get(i)))
+                    : rank <= from.skip());
             if (!seen && scope.carries(event)) {
                 events.add(event);
                 Anchor entry = page.anchorAt(event.index());
                 if (page.endsEntry(i)) {
                     places.add(Cursor.Place.after(from.slot(), entry));
+                } else if (ranked) {
+                    places.add(Cursor.Place.atRank(from.slot(), entry, page.ranks().get(i)));
                 } else if (unranked.isEmpty() || !unranked.contains(event.index())) {
                     places.add(Cursor.Place.within(from.slot(), entry, rank));
                 } else {

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.protocol.group.Roster;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -18,9 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param wroteAt {@linkplain OwnSaves numbers its batch}
  * @param cursor with that batch taken as handled
  * @param events how many were handed out at {@code handedAt}
+ * @param doubts a last field, which is left out if there are none
  */
 record Ticket(long member, long wroteAt, long founded, String cursor, boolean unsaved, int batchSize, int events,
-        long handedAt, Pace.@Nullable Delay delay, long lookedAt, List<Lookout.Watch> watches) {
+        long handedAt, Pace.@Nullable Delay delay, long lookedAt, List<Lookout.Watch> watches,
+        List<Cursor.Place> doubts) {
+    /** The ticket was written no earlier, by its writer's clock. */
+    long latestTime() {
+        return watches.stream().mapToLong(Lookout.Watch::since).filter(since -> since != Lookout.NOT_YET)
+                .reduce(Math.max(handedAt, lookedAt), Math::max);
+    }
+
     String text() {
         List<Lookout.Watch> all = new ArrayList<>(watches);
         all.replaceAll(
@@ -29,12 +38,13 @@ record Ticket(long member, long wroteAt, long founded, String cursor, boolean un
             all.add(new Lookout.Watch(2L * delay.oldest().slot(), delay.oldest().index(), delay.neededMillis(),
                     delay.stuck()));
         }
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(new WireWriter().i64(member).number(founded)
+        WireWriter text = new WireWriter().i64(member).number(founded)
                 .string(cursor).bool(unsaved).number(batchSize).number(events).i64(handedAt).i64(lookedAt)
                 .list(all,
                         (watch, out) -> out.i64(watch.id()).number(watch.wroteAt()).i64(watch.since())
-                                .bool(watch.eventWaits()))
-                .toBytes());
+                                .bool(watch.eventWaits()));
+        return Base64.getUrlEncoder().withoutPadding()
+                .encodeToString((doubts.isEmpty() ? text : text.list(doubts, Cursor.Place::write)).toBytes());
     }
 
     /** Throws {@code MalformedException} or {@link IllegalArgumentException} unless it is a ticket for so many shards. */
@@ -65,7 +75,9 @@ record Ticket(long member, long wroteAt, long founded, String cursor, boolean un
                         watch.eventWaits());
             }
         }
+        List<Cursor.Place> doubts = in.hasMore() ? in.list(width, Cursor.Place::read) : List.of();
+        WireReader.require(doubts.stream().allMatch(place -> place.slot() < width), "no such shard");
         return new Ticket(member, wroteAt, founded, cursor, unsaved, batchSize, events, handedAt, delay, lookedAt,
-                watches);
+                watches, doubts);
     }
 }

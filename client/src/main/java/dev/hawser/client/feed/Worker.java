@@ -37,6 +37,8 @@ public final class Worker implements AutoCloseable {
     private static final int ROUNDS_IN_PATIENCE = 4;
     /** How long past its wait a call goes on for a shard that may be only slow. */
     private static final int OVERTIME_MILLIS = 10_000;
+    /** Twice what clocks may differ by. A ticket from further in the future has its watches begun again. */
+    private static final int MOST_SKEW_MILLIS = 600_000;
 
     private enum Purpose {
         ROUTINE, SAVE, LEAVE
@@ -46,6 +48,7 @@ public final class Worker implements AutoCloseable {
     private final Feeds feeds;
     private final Positions positions;
     private final FeedShards shards;
+    private final Doubts doubts;
     private final Scheduler scheduler;
     private final Lookout lookout;
     private final Outages outages;
@@ -56,6 +59,8 @@ public final class Worker implements AutoCloseable {
     private final Yield recent = new Yield();
     /** The time of day, since a ticket goes from one machine to another. */
     private final LongSupplier clock;
+    /** How far its ticket was ahead of this machine's clock. A worker's time does not go back. */
+    private long skewMillis;
 
     /** Never used again once it has left the roster. That is the fence. */
     private long id = GroupWrites.newWorkerId();
@@ -82,16 +87,17 @@ public final class Worker implements AutoCloseable {
     private Reply.@Nullable Failure trouble;
     private boolean closed;
 
-    Worker(Group group, Feeds feeds, FeedShards shards, Scheduler scheduler, LongSupplier clock) {
+    Worker(Group group, Feeds feeds, FeedShards feed, Scheduler scheduler, LongSupplier timeOfDay) {
+        doubts = new Doubts(feed);
+        shards = doubts.guarded();
         if (shards.width() > Roster.MOST_SHARDS) {
             throw refusal(ErrorCode.TOO_LARGE, "a group shares at most " + Roster.MOST_SHARDS
                     + " shards, and this feed has " + shards.width() + "; follow it with a position");
         }
         this.group = group;
         this.feeds = feeds;
-        this.shards = shards;
         this.scheduler = scheduler;
-        this.clock = clock;
+        clock = () -> timeOfDay.getAsLong() + skewMillis;
         positions = feeds.positions(group.tenant());
         lookout = new Lookout(shards, scheduler, clock, roundMillis());
         outages = new Outages(shards);
@@ -220,7 +226,12 @@ public final class Worker implements AutoCloseable {
     }
 
     /** All that this worker knows, with its last batch taken as handled, for {@link Feeds#resume}. */
-    public synchronized String ticket() {
+    public String ticket() {
+        return ticket(false);
+    }
+
+    /** The same, for a server. A node of an earlier release refuses a ticket with places that have yet to be judged. */
+    public synchronized String ticket(boolean forEarlierReleases) {
         long looking = clock.getAsLong();
         lookout.finish(done);
         // The batch has not yet reached its handler.
@@ -231,7 +242,8 @@ public final class Worker implements AutoCloseable {
         }
         return new Ticket(joined ? id : Roster.NOBODY, saves.wroteAt(), founded, after.text(),
                 hasMoved() || inHand != null, pace.batchSize(), inHand == null ? 0 : inHand.events().size(), handedAt,
-                pace.delay(), lookout.lookedAt(), lookout.watches()).text();
+                pace.delay(), lookout.lookedAt(), lookout.watches(), forEarlierReleases ? List.of() : doubts.places())
+                .text();
     }
 
     synchronized Worker resume(String text) {
@@ -241,6 +253,9 @@ public final class Worker implements AutoCloseable {
         } catch (MalformedException | IllegalArgumentException e) {
             throw refusal(ErrorCode.BAD_TOKEN, "this is not a worker's ticket; pass the last one, or none to join");
         }
+        long ahead = ticket.latestTime() - clock.getAsLong();
+        skewMillis = ahead > 0 && ahead <= MOST_SKEW_MILLIS ? ahead : 0;
+        ticket.doubts().forEach(doubts::add);
         joined = ticket.member() != Roster.NOBODY;
         id = joined ? ticket.member() : id;
         founded = ticket.founded();
@@ -394,6 +409,7 @@ public final class Worker implements AutoCloseable {
         Positions.Held written = writes.write(held, before, saved, next, saves.nextSave(id, moves));
         id = nextId;
         if (!moves) {
+            doubts.leave(done, saved);
             goBackTo(saved);
         }
         saves.wrote(written);
@@ -413,7 +429,8 @@ public final class Worker implements AutoCloseable {
                             "a restore or a recovery lost the group's position; join the group anew")
                     : refusal(ErrorCode.VERSION_CONFLICT, "the group's position was deleted, so this worker stops");
         }
-        Cursor saved = parse(text == null && group.fromEnd() ? feeds.end(group.scope()) : text);
+        Cursor saved = parse(
+                text == null && group.fromEnd() ? positions.startAtEnd(group.name(), group.scope(), false) : text);
         Roster now = held.roster();
         saves.catchUp(id, held, done);
         if (now.founded() != founded) {
@@ -422,6 +439,12 @@ public final class Worker implements AutoCloseable {
         // What a spare worker has searched counts only in the group that it was watching.
         boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
         if (!goesOn) {
+            if (wasReset(held)) {
+                doubts.clear();
+            } else if (joined) {
+                doubts.leave(done, saved);
+                doubts.judge();
+            }
             goBackTo(saved);
         }
         if (joined && !now.has(id)) {
@@ -439,6 +462,15 @@ public final class Worker implements AutoCloseable {
         pace.review(saved);
         lookout.note(now);
         return saved;
+    }
+
+    /** Whether someone has put the position somewhere, or accepted its loss, since this worker's group began. */
+    private boolean wasReset(Positions.Held held) {
+        long began = held.roster().founded();
+        if (founded == 0 || began == 0) {
+            return held.saved().version() >= founded;
+        }
+        return began > founded && Feeds.await(positions.read(group.name(), began - 1)).roster().founded() == 0;
     }
 
     private void goBackTo(Cursor saved) {

@@ -42,6 +42,9 @@ final class FakeShards implements Feeds.Sender {
 
     final Set<StoredEvent> expired = ConcurrentHashMap.newKeySet();
 
+    /** By shard, how many entries a recovery has kept. */
+    private final Map<Integer, Integer> cuts = new HashMap<>();
+
     FakeShards(int width) {
         range = new ShardRange(width / 2, width, width + 3);
     }
@@ -70,6 +73,16 @@ final class FakeShards implements Feeds.Sender {
     /** Drops a shard's newest entries, as putting back an older copy does. */
     synchronized void restore(int shard, int entries) {
         log(shard).subList(entries, log(shard).size()).clear();
+    }
+
+    /** The same, as a recovery does, which readers are told of. */
+    synchronized void recover(int shard, int entries) {
+        restore(shard, entries);
+        cuts.put(shard, entries);
+    }
+
+    synchronized int length(int shard) {
+        return log(shard).size();
     }
 
     synchronized void wake() {
@@ -114,7 +127,9 @@ final class FakeShards implements Feeds.Sender {
         List<List<StoredEvent>> log = log(feed.shard());
         long seen = feed.seen().index();
         if (seen > log.size() || !feed.seen().matches(anchor(log, seen))) {
-            reply.complete(Reply.Failure.of(ErrorCode.BAD_TOKEN, "another history"));
+            reply.complete(cuts.containsKey(feed.shard())
+                    ? new Reply.Failure(ErrorCode.LOST_IN_RESTORE, "lost", 0, cuts.get(feed.shard()))
+                    : Reply.Failure.of(ErrorCode.BAD_TOKEN, "another history"));
             return;
         }
         boolean lags = feed.waitMillis() > 0 && random.nextDouble() < flakiness;

@@ -10,10 +10,10 @@ import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Gap;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -75,10 +75,11 @@ class GapsTest extends GroupFixture {
         FeedScope scope = GROUP.scope().withFilter(FeedFilter.parse(null, "2020-01-01T00:00:00Z", null));
         List<StoredEvent> events = Stream.of(1, 2)
                 .map(version -> new StoredEvent("acme", "s", version, 1, 0, Event.json("e", "", "1"))).toList();
-        Reply.FeedPage page = new Reply.FeedPage(events, 1, false, List.of(new Anchor(1, 7)), Anchor.UNKNOWN, List.of(),
-                List.of(new Gap("acme", "erased", Gap.Reason.ERASED, 1, 0, 1)));
-        Slice rest = Slice.of(Cursor.Place.within(0, new Anchor(1, 7), 1), page, scope);
-        KnownBug.shows("but was: <[1, 2]>",
-                () -> assertEquals(List.of(2L), rest.events().stream().map(StoredEvent::version).toList()));
+        Function<List<Gap>, Reply.FeedPage> page = gaps -> new Reply.FeedPage(events, 1, false,
+                List.of(new Anchor(1, 7)), Anchor.UNKNOWN, List.of(), gaps, List.of(2, 3));
+        Slice first = Slice.of(Cursor.Place.after(0, Anchor.START), page.apply(List.of()), scope).first(1, false);
+        Slice rest = Slice.of(first.end(), page.apply(List.of(new Gap("acme", "erased", Gap.Reason.ERASED, 1, 0, 1))),
+                scope);
+        assertEquals(List.of(2L), rest.events().stream().map(StoredEvent::version).toList());
     }
 }

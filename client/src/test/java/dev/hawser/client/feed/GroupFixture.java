@@ -113,7 +113,9 @@ abstract class GroupFixture {
     }
 
     Reply write(Request.Append append) {
-        if (append.expectedVersion() != saves.size()) {
+        if (saves.stream().anyMatch(save -> save.id().equals(append.events().get(0).id()))) {
+            return new Reply.Appended(saves.size(), "", 0);
+        } else if (append.expectedVersion() != saves.size() && append.expectedVersion() != Request.Append.ANY_VERSION) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "another version", 0, saves.size());
         }
         Event save = append.events().get(0);

@@ -332,6 +332,28 @@ class TicketTest extends GroupFixture {
     }
 
     /** One that does not hold the position. */
+    @ParameterizedTest
+    @ValueSource(ints = {5000, -5000, 290_000})
+    void aDeadWorkerIsReplacedInTimeThoughOneNodeInThreeHasAWrongClock(int skewMillis) {
+        List<Step> two = twoWorkers(GROUP);
+        Step dies = two.get(0);
+        Step lives = two.get(1);
+        int calls = 0;
+        for (; calls < 200 && lives.shards.size() < WIDTH; calls++) {
+            appendEverywhere();
+            now += 100;
+            if (calls < 100 && calls % 10 == 0) {
+                dies = step(GROUP, dies);
+                assertFalse(dies.fenced, "it is replaced while it lives");
+            }
+            int error = calls % 3 == 0 ? skewMillis : 0;
+            now += error;
+            lives = step(GROUP, lives);
+            now -= error;
+        }
+        assertTrue(calls > 90 + 40 && calls <= 90 + 70, calls + " calls of 100 ms");
+    }
+
     private int loseableShard() {
         return shards.range.shards().stream()
                 .filter(shard -> shard != shards.range.shardOf(Limits.POSITION_PREFIX + "mailer")).findFirst()

@@ -7,6 +7,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
@@ -41,6 +42,8 @@ final class FeedPages {
     private final List<StoredEvent> events = new ArrayList<>();
     private final List<Anchor> anchors = new ArrayList<>();
     private final List<Integer> breaks = new ArrayList<>();
+    private final List<Integer> ranks = new ArrayList<>();
+    private final boolean isRanked;
     private final List<Gap> gaps = new ArrayList<>();
     private final Rulings rulings;
     /** Null if the shard has no removal. */
@@ -59,6 +62,7 @@ final class FeedPages {
         this.shard = shard;
         this.feed = feed;
         this.tenant = tenant;
+        isRanked = feed.filter().hasTimes() && loop.directory.level() >= Build.FIFTH_LEVEL;
         rulings = store.rulings(shard.id);
         removed = rulings.lastRemoval() == 0 ? null : new Removed(history, shard.id, rulings);
     }
@@ -94,7 +98,7 @@ final class FeedPages {
         } else if (through > after) {
             addAnchor(anchors, through);
         }
-        return new Reply.FeedPage(events, through, through < committed, anchors, historyName, breaks, gaps);
+        return new Reply.FeedPage(events, through, through < committed, anchors, historyName, breaks, gaps, ranks);
     }
 
     /** Returns the last index that it has passed, or -1 if memory ran out. */
@@ -149,12 +153,17 @@ final class FeedPages {
         if (entry.hasStubs() && entry.sections() == 0) {
             addGap(deletion(entry));
         }
+        int rank = 0;
         for (int section = 0; section < entry.sections(); section++) {
             int first = events.size();
-            if (isPartOf(entry, entry.stream(section)) && !passesAsGap(entry, section, first - before)) {
-                for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
-                    add(entry.stored(section, version));
-                }
+            if (!isPartOf(entry, entry.stream(section))) {
+                continue;
+            } else if (passesAsGap(entry, section, first - before)) {
+                rank += entry.events(section);
+                continue;
+            }
+            for (long version = entry.firstVersion(section); entry.has(section, version); version++) {
+                add(entry.stored(section, version), ++rank);
             }
             if (!entry.atomic() && first > before && events.size() > first) {
                 breaks.add(first);
@@ -208,10 +217,13 @@ final class FeedPages {
         beforeGap = events.size();
     }
 
-    private void add(StoredEvent event) {
+    private void add(StoredEvent event, int rank) {
         if (feed.filter().admits(event)) {
             events.add(event);
             memory += Footprint.of(event);
+            if (isRanked) {
+                ranks.add(rank);
+            }
         }
     }
 
@@ -239,7 +251,8 @@ final class FeedPages {
         List<Anchor> kept = new ArrayList<>(page.anchors());
         kept.removeIf(anchor -> anchor.index() > end);
         addAnchor(kept, end);
-        return new Reply.FeedPage(page.events(), end, false, kept, page.history(), page.breaks(), page.gaps());
+        return new Reply.FeedPage(page.events(), end, false, kept, page.history(), page.breaks(), page.gaps(),
+                page.ranks());
     }
 
     /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */

@@ -29,6 +29,11 @@ interface Backend {
 
     Caller identify(String key);
 
+    /** Whether every node runs this release, and none can go back. */
+    default boolean isUpgraded() {
+        return true;
+    }
+
     /** The date for an erasure that this node signs now. */
     default long dateOf(Request.Erase erase) {
         return System.currentTimeMillis();

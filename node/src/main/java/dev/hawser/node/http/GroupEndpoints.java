@@ -67,7 +67,7 @@ final class GroupEndpoints {
             boolean kept = worker.save();
             FeedBatch batch = worker.next(wait);
             Reply.Failure trouble = worker.trouble();
-            String ticket = worker.ticket();
+            String ticket = worker.ticket(!backend.isUpgraded());
             return Response.page(EventJson.page(batch, 0, batch.events().size(), EventJson.Breaks.KEPT, json -> {
                 json.writeStringField("ticket", ticket);
                 json.writeBooleanField("fenced", !kept);

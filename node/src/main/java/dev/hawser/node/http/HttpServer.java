@@ -5,6 +5,7 @@ import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
@@ -187,6 +188,11 @@ public final class HttpServer implements AutoCloseable {
 
     private record NodeBackend(String cluster, Directory directory, Forwarder forwarder,
             NodeThreads threads) implements Backend {
+        @Override
+        public boolean isUpgraded() {
+            return directory.level() >= Build.FIFTH_LEVEL;
+        }
+
         @Override
         public long dateOf(Request.Erase erase) {
             return directory.rules().releases.notBeforeRelease(erase.tenant(), erase.stream(),
