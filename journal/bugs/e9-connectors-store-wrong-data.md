@@ -8,6 +8,18 @@
 - **Fix.** `UnsafeSettings` refuses such settings, at creation and at a task's start. Each record gets its own verdict, by a switch with no default. `Trials` holds events back
   behind a record that is its topic's largest yet.
 - **Still open.** Without transactions, an event can still overtake a smaller record that is refused because the limit was lowered, or because of compression. A dead letter that is
-  delivered again is judged again. `hawser.topic={tenant}-{type}` can give two tenants one topic.
+  delivered again is judged again.
 - **Tests.** `SettingsIT`, `SourceIT.anEventThatKafkaRefusesIsNotSkipped`, and in `SinkIT` the tests of erased streams, of a frozen tenant and of a credential that only reads.
 - **Cost.** Existing connectors may need new settings. A source without transactions waits for each event of over 256 KiB.
+
+## Later finds
+
+Each test was seen to fail without its fix.
+
+| Found by | What was wrong | Fix | Test |
+|---|---|---|---|
+| A model tester of the fix | `StringConverter` turned the Latin-1 keys `Müller` and `Möller` into one. | Its text with U+FFFD makes a bad record, even if the producer meant that character. Refusing the converter would stop every sink that has sound keys. | `SinkIT.keysThatStringConverterHasChangedAreNotMerged` |
+| A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | A source of all tenants stops at a tenant whose name has the separator. A rule on types would let any tenant stop it, and escapes would rename topics. | `SourceIT.twoTenantsNeverShareATopicThatIsNamedForOne`, `EventMapperTest` |
+| The same | Metadata that is not UTF-8 was changed. | It goes in `hawser.metadata_base64`. | `EventMapperTest` |
+| The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRunningTaskThatAcceptsLossGoesOnAfterARecovery` |
+| A model, by reading | With `StringConverter` for values, which may be the worker's, the source writes an array's address for the data. | `UnsafeSettings` refuses that. | `SettingsIT` |

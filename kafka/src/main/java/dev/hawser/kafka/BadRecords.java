@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +16,16 @@ import org.slf4j.LoggerFactory;
 /** Does with bad records what the connector's {@code errors} settings say, or fails the task. */
 final class BadRecords {
     private static final Logger LOG = LoggerFactory.getLogger(BadRecords.class);
-    private static final String REQUEST_SIZE = "producer.override.max.request.size";
-    /** For the record's frame, and the headers in which Connect describes the error. */
-    private static final int ADDED_BYTES = 16 << 10;
+    private static final int TRIES = 3;
 
     private final SinkTaskContext context;
     private final boolean tolerant;
-    /** Connect hides the failure of a report that its producer refuses at once, so the size is checked beforehand. */
-    private final long largestLetter;
+    private final boolean hasDeadLetters;
 
     BadRecords(SinkTaskContext context, Map<String, String> settings) {
         this.context = context;
         tolerant = UnsafeSettings.isTolerant(settings);
-        largestLetter = UnsafeSettings.has(settings, "errors.deadletterqueue.topic.name")
-                ? Long.parseLong(settings.getOrDefault(REQUEST_SIZE, "1048576").trim()) - ADDED_BYTES
-                : Long.MAX_VALUE;
+        hasDeadLetters = UnsafeSettings.has(settings, "errors.deadletterqueue.topic.name");
     }
 
     boolean areTolerated() {
@@ -40,21 +34,16 @@ final class BadRecords {
 
     /** Returns once each is logged, and is in the dead letter topic if there is one. */
     void report(List<BadRecord> records) throws InterruptedException {
+        List<Future<Void>> reports = new ArrayList<>();
         for (BadRecord bad : records) {
             if (!tolerant) {
                 throw bad.error();
-            } else if (RecordMapper.size(bad.record()) > largestLetter) {
-                throw undeliverable(bad, null);
             }
-        }
-        // Connect has a reporter only if it has a dead letter queue or an error log.
-        ErrantRecordReporter reporter = context.errantRecordReporter();
-        List<Future<Void>> reports = new ArrayList<>();
-        for (BadRecord bad : records) {
-            DataException error = bad.error();
-            LOG.warn("Skipping a record, since errors.tolerance is all. {}", error.getMessage());
+            LOG.warn("Skipping a record, since errors.tolerance is all. {}", bad.error().getMessage());
+            // Connect has a reporter only if it has a dead letter queue or an error log.
+            ErrantRecordReporter reporter = context.errantRecordReporter();
             if (reporter != null) {
-                reports.add(reporter.report(bad.record(), error));
+                reports.add(send(bad, reporter));
             }
             // If it came again, it might be stored after all.
             context.requestCommit();
@@ -68,11 +57,23 @@ final class BadRecords {
         }
     }
 
+    /**
+     * Connect calls a report a success if its producer has already answered, even with a refusal. So only one that is still under
+     * way proves anything. Kafka itself seldom answers so soon, and then gets the record again.
+     */
+    private Future<Void> send(BadRecord bad, ErrantRecordReporter reporter) {
+        for (int i = 0; i < TRIES; i++) {
+            Future<Void> report = reporter.report(bad.record(), bad.error());
+            if (!hasDeadLetters || !report.isDone()) {
+                return report;
+            }
+        }
+        throw undeliverable(bad, null);
+    }
+
     private static ConnectException undeliverable(BadRecord bad, @Nullable Throwable cause) {
-        return new ConnectException(
-                bad.error().getMessage() + ". It cannot go to the dead letter topic either, for which "
-                        + REQUEST_SIZE + " and that topic's max.message.bytes must be at least "
-                        + (RecordMapper.size(bad.record()) + ADDED_BYTES),
-                cause);
+        return new ConnectException(bad.error().getMessage()
+                + ". It cannot go to the dead letter topic either, and the worker's log says why. If it is too large,"
+                + " raise producer.override.max.request.size and that topic's max.message.bytes", cause);
     }
 }

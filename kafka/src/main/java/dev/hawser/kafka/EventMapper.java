@@ -2,7 +2,9 @@ package dev.hawser.kafka;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.text.NotText;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -10,6 +12,7 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.header.ConnectHeaders;
 import org.apache.kafka.connect.header.Headers;
 import org.apache.kafka.connect.source.SourceRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a Kafka record of an event. Its key is the stream, so that a stream keeps its order in one partition. */
 final class EventMapper {
@@ -21,15 +24,17 @@ final class EventMapper {
     private static final String VERSION = "hawser.version";
 
     private final Template<StoredEvent> topic;
+    private final @Nullable TenantInTopic tenants;
 
-    EventMapper(String topic) {
+    EventMapper(String topic, boolean allTenants) {
+        tenants = allTenants ? TenantInTopic.of(topic) : null;
         this.topic = new Template<>(topic, EventMapper::field);
     }
 
     /** Throws {@link IllegalArgumentException} if no event would give a name that Kafka takes. */
     static void requireTopic(String text) {
         StoredEvent plainest = new StoredEvent("a", "a", 1, 1, 0, Event.json("a", "a", "1"));
-        if (!TOPIC.matcher(new EventMapper(text).topic.fill(plainest)).matches()) {
+        if (!TOPIC.matcher(new EventMapper(text, false).topic.fill(plainest)).matches()) {
             throw new IllegalArgumentException(
                     "a topic's name has 1 to 249 ASCII letters, digits, dots, underscores and hyphens");
         }
@@ -45,13 +50,18 @@ final class EventMapper {
     }
 
     SourceRecord map(StoredEvent stored, Map<String, String> offset) {
+        if (tenants != null) {
+            tenants.require(stored.tenant());
+        }
         Event event = stored.event();
         Headers headers = new ConnectHeaders().addString(TENANT, stored.tenant()).addString(STREAM, stored.stream())
                 .addString(VERSION, Long.toString(stored.version())).addString("hawser.id", event.id())
                 .addString("hawser.type", event.type()).addString("hawser.format", event.json() ? "json" : "binary")
                 .addString("hawser.time", Instant.ofEpochMilli(stored.timeMillis()).toString());
-        if (event.hasMetadata()) {
+        if (event.hasMetadata() && NotText.problem(event.metadata()) == null) {
             headers.addString("hawser.metadata", event.metadataText());
+        } else if (event.hasMetadata()) {
+            headers.addString("hawser.metadata_base64", Base64.getEncoder().encodeToString(event.metadata()));
         }
         if (event.occurredAt() != null) {
             headers.addString("hawser.occurred_at", event.occurredAt().toString());

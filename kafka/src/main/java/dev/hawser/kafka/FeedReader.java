@@ -27,8 +27,9 @@ final class FeedReader implements AutoCloseable {
     private final FeedScope scope;
     private final EventMapper mapper;
     private final boolean acceptLoss;
-    private final @Nullable String start;
     private final HawserClient client;
+    private @Nullable String start;
+    private @Nullable FeedBatch last;
     private @Nullable Follower follower;
     private final Warnings outages = new Warnings(LOG,
             "Cannot read all of Hawser's feed just now, and will keep trying: {}");
@@ -38,7 +39,8 @@ final class FeedReader implements AutoCloseable {
         this.start = start;
         scope = new FeedScope(config.getString(Settings.TENANT), config.getString(Settings.STREAM))
                 .withTypes(config.getList(HawserSourceConnector.TYPES).toArray(String[]::new));
-        mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC));
+        mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC),
+                config.getBoolean(HawserSourceConnector.ALL_TENANTS));
         acceptLoss = config.getBoolean(HawserSourceConnector.ACCEPT_LOSS);
         client = Settings.connect(config);
     }
@@ -50,12 +52,17 @@ final class FeedReader implements AutoCloseable {
                 follower = follow();
             }
             FeedBatch batch = follower.next(WAIT);
+            last = batch;
             warnOf(follower.trouble());
             batch.gaps().forEach(gap -> LOG.warn("Passing over {}, which Kafka will not get.", gap.describe()));
             return IntStream.range(0, batch.events().size())
                     .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i))).toList();
         } catch (HawserException e) {
-            if (!e.code().isPassing()) {
+            if (e.code() == ErrorCode.LOST_IN_RESTORE && acceptLoss && follower != null) {
+                follower.close();
+                follower = null;
+                start = last == null ? start : last.cursor();
+            } else if (!e.code().isPassing()) {
                 throw new ConnectException(
                         "Hawser refuses the feed with " + e.code().code() + ": " + e.getMessage() + advice(e.code()),
                         e);

@@ -54,13 +54,16 @@ public final class HawserSourceConnector extends SourceConnector {
                 .toList();
     }
 
-    /** Why the settings name no feed, or null. Leaving the tenant out by mistake must not copy every tenant's events. */
+    /** What is wrong with the choice of tenants, or null. Leaving the tenant out by mistake must not copy every tenant's events. */
     private static @Nullable String scopeProblem(Map<String, String> settings) {
         boolean all = Boolean.parseBoolean(String.valueOf(settings.get(ALL_TENANTS)).trim());
         if (all == (settings.get(Settings.TENANT) != null)) {
             return "Either set " + Settings.TENANT + ", or set " + ALL_TENANTS + " to true";
         }
-        return all && settings.get(Settings.STREAM) != null ? Settings.STREAM + " needs " + Settings.TENANT : null;
+        if (all && settings.get(Settings.STREAM) != null) {
+            return Settings.STREAM + " needs " + Settings.TENANT;
+        }
+        return all ? TenantInTopic.problem(String.valueOf(settings.get(TOPIC))) : null;
     }
 
     @Override

@@ -23,7 +23,6 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
@@ -38,7 +37,7 @@ final class RecordMapper {
     private static final String HEADER = "header.";
     /** Leaves room in an id for the three numbers that follow. */
     private static final int LONGEST_TOPIC = 200;
-    private static final int HEADER_FRAME_BYTES = 4;
+    private static final int REPLACEMENT = 0xFFFD;
     private static final Pattern GENERATION = Pattern.compile("([a-zA-Z0-9._-]+):([1-9][0-9]{0,8})");
     private static final JsonFactory JSON = new JsonFactory();
     private static final JsonConverter STRUCTURES = new JsonConverter();
@@ -61,11 +60,17 @@ final class RecordMapper {
     private final boolean keysAreParsed;
     /** Whether the converter has taken the quotes off a value that is a string. */
     private final boolean valuesAreParsed;
+    private final boolean keysAreDecoded;
+    private final boolean valuesAreDecoded;
+    private final boolean headersAreDecoded;
 
     RecordMapper(AbstractConfig config, Map<String, String> settings) {
         generations = generations(config.getString(HawserSinkConnector.GENERATIONS));
         keysAreParsed = UnsafeSettings.uses(settings, "key.converter", "Json");
         valuesAreParsed = UnsafeSettings.uses(settings, "value.converter", "Json");
+        keysAreDecoded = UnsafeSettings.decodes(settings, "key.converter");
+        valuesAreDecoded = UnsafeSettings.decodes(settings, "value.converter");
+        headersAreDecoded = UnsafeSettings.decodes(settings, "header.converter");
         tenant = template(config.getString(Settings.TENANT));
         stream = template(config.getString(Settings.STREAM));
         type = template(config.getString(HawserSinkConnector.TYPE));
@@ -123,24 +128,20 @@ final class RecordMapper {
         return !stream.isConstant();
     }
 
-    /** About how many bytes it has in Kafka. */
-    static long size(ConnectRecord<?> record) {
-        long size = size(record.key()) + size(record.value());
-        for (Header header : record.headers()) {
-            size += size(header.key()) + size(header.value()) + HEADER_FRAME_BYTES;
-        }
-        return size;
-    }
-
-    private static long size(@Nullable Object part) {
-        return (part instanceof byte[] bytes ? bytes : String.valueOf(part).getBytes(StandardCharsets.UTF_8)).length;
-    }
-
     /** Throws {@link DataException} for a record that no cluster would take. */
     Write map(SinkRecord record) {
         if (keysAreParsed && record.keySchema() == null && record.key() != null && !(record.key() instanceof String)) {
             throw new DataException(
                     "its key is no string, so JsonConverter may have changed it; set key.converter to ByteArrayConverter");
+        }
+        if (keysAreDecoded) {
+            refuseReplaced("key", record.keySchema(), record.key());
+        }
+        if (valuesAreDecoded) {
+            refuseReplaced("value", record.valueSchema(), record.value());
+        }
+        if (headersAreDecoded) {
+            record.headers().forEach(header -> refuseReplaced("header", header.schema(), header.value()));
         }
         byte[] data = valuesAreParsed && json && record.value() != null
                 ? STRUCTURES.fromConnectData("", record.valueSchema(), record.value())
@@ -160,6 +161,16 @@ final class RecordMapper {
                     + HawserSinkConnector.FORMAT + " to binary");
         }
         return write;
+    }
+
+    /** {@code StringConverter} puts U+FFFD for whatever it cannot decode, so that different keys become one. */
+    private static void refuseReplaced(String part, @Nullable Schema schema, @Nullable Object value) {
+        byte[] text = value instanceof byte[] || value instanceof ByteBuffer ? null : bytes(schema, value);
+        if (text != null && new String(text, StandardCharsets.UTF_8).indexOf(REPLACEMENT) >= 0) {
+            throw new DataException(
+                    "its " + part + " has U+FFFD, which StringConverter puts for bytes that are not text; set "
+                            + part + ".converter to ByteArrayConverter");
+        }
     }
 
     /** Kafka takes any number, such as microseconds given by mistake. One that is no date stays only in the metadata. */

@@ -1,11 +1,13 @@
 package dev.hawser.kafka;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Trials {
     /** Above this, one record's size says little of another's, since the limit applies after compression. */
     static final int ALWAYS_BYTES = 256 << 10;
+    private static final int HEADER_FRAME_BYTES = 4;
 
     private final ArrayDeque<SourceRecord> waiting = new ArrayDeque<>();
     private final Map<String, Long> largestTaken = new HashMap<>();
@@ -39,7 +42,7 @@ final class Trials {
         while (onTrial == null && !waiting.isEmpty()) {
             SourceRecord record = waiting.remove();
             records.add(record);
-            if (!ended && RecordMapper.size(record) > Math.min(ALWAYS_BYTES,
+            if (!ended && size(record) > Math.min(ALWAYS_BYTES,
                     largestTaken.getOrDefault(record.topic(), 0L))) {
                 onTrial = record;
             }
@@ -58,10 +61,23 @@ final class Trials {
     synchronized void settle(SourceRecord record, boolean taken) {
         if (record == onTrial) {
             if (taken) {
-                largestTaken.merge(record.topic(), RecordMapper.size(record), Math::max);
+                largestTaken.merge(record.topic(), size(record), Math::max);
             }
             onTrial = null;
             notifyAll();
         }
+    }
+
+    /** About how many bytes it has in Kafka. */
+    private static long size(SourceRecord record) {
+        long size = size(record.key()) + size(record.value());
+        for (Header header : record.headers()) {
+            size += size(header.key()) + size(header.value()) + HEADER_FRAME_BYTES;
+        }
+        return size;
+    }
+
+    private static long size(@Nullable Object part) {
+        return (part instanceof byte[] bytes ? bytes : String.valueOf(part).getBytes(StandardCharsets.UTF_8)).length;
     }
 }

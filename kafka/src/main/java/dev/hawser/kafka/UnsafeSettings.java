@@ -11,6 +11,7 @@ import org.apache.kafka.common.config.ConfigException;
  */
 final class UnsafeSettings {
     private static final String BYTES = "org.apache.kafka.connect.converters.ByteArrayConverter";
+    private static final List<String> CONVERTERS = List.of("key.converter", "value.converter", "header.converter");
 
     private UnsafeSettings() {}
 
@@ -25,7 +26,13 @@ final class UnsafeSettings {
             problems.add(
                     "Remove consumer.override.enable.auto.commit, which commits the offsets of records that are not stored");
         }
-        for (String converter : List.of("key.converter", "value.converter", "header.converter")) {
+        if (isTolerant(settings) && connectMayRefuse(settings) && !(is(settings, "errors.log.enable", "true")
+                && is(settings, "errors.log.include.messages", "true"))) {
+            problems.add(
+                    "Set errors.log.enable and errors.log.include.messages to true, or a record that a converter or a"
+                            + " transformation refuses can be left out with no trace of its offset");
+        }
+        for (String converter : CONVERTERS) {
             if (!has(settings, converter)) {
                 problems.add("Set " + converter + ", usually to " + BYTES
                         + ", since the worker's default may change what is stored");
@@ -50,8 +57,25 @@ final class UnsafeSettings {
         return problems;
     }
 
+    /** The task never sees such a record, and Connect does not wait for its dead letter. */
+    private static boolean connectMayRefuse(Map<String, String> settings) {
+        return has(settings, "transforms") || CONVERTERS.stream()
+                .anyMatch(converter -> !uses(settings, converter, "ByteArray") && !uses(settings, converter, "String"));
+    }
+
+    /** Whether what this converter gives may hold text that {@code StringConverter} has decoded. */
+    static boolean decodes(Map<String, String> settings, String converter) {
+        return (has(settings, "transforms") ? CONVERTERS : List.of(converter)).stream()
+                .anyMatch(each -> uses(settings, each, "String"));
+    }
+
     static List<String> ofSource(Map<String, String> settings) {
         List<String> problems = new ArrayList<>();
+        if (!has(settings, "value.converter")
+                || (uses(settings, "value.converter", "String") && !has(settings, "transforms"))) {
+            problems.add("Set value.converter, usually to " + BYTES
+                    + ". StringConverter, which may be the worker's default, writes none of an event's data");
+        }
         if (isTolerant(settings)) {
             problems.add(
                     "Remove errors.tolerance, with which Connect leaves out events that it cannot copy; to leave some out on"

@@ -8,6 +8,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.Main;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
+import dev.hawser.cli.support.Folders;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.function.Executable;
 
 /** A Hawser cluster of processes, and the settings of connectors that use it. */
 final class Hawser implements AutoCloseable {
@@ -64,6 +66,18 @@ final class Hawser implements AutoCloseable {
 
     void append(String tenant, String stream, String type, String data) {
         client.append(tenant, stream, List.of(Event.json("id-" + data, type, data)));
+    }
+
+    /** Of three nodes, the two that have what {@code writes} adds lose their disks, and the third's history is taken. */
+    void loseAfter(Executable writes) throws Throwable {
+        cluster.stop(3);
+        writes.execute();
+        for (int id : List.of(1, 2)) {
+            cluster.kill(id);
+            Folders.delete(cluster.node(id).data());
+        }
+        cluster.start(cluster.ids(), _ -> {});
+        admin("node", "vouch", "--accept-loss", "1", "2");
     }
 
     List<StoredEvent> events(String tenant) {

@@ -35,6 +35,10 @@ class SettingsIT extends Rig {
             sink   | value.converter=JsonConverter                    | for plain JSON
             sink   | header.converter                                 | Set header.converter
             sink   | header.converter=SimpleHeaderConverter           | look like numbers
+            sink   | errors.tolerance=all value.converter=LongConverter | Set errors.log.enable
+            source | value.converter=StringConverter                  | Set value.converter
+            source | value.converter                                  | Set value.converter
+            source | hawser.tenant hawser.all.tenants=true hawser.topic={tenant}{type} | two tenants
             source | errors.tolerance=all                             | leaves out events
             source | producer.override.acks=1                         | loses events
             source | hawser.tenant                | Either set hawser.tenant
@@ -44,9 +48,10 @@ class SettingsIT extends Rig {
             source | hawser.topic={key}           | no placeholder {key}
             """)
     void aBadSettingIsRefusedByName(String kind, String change, String cause) {
+        String[] changes = change.split(" (?=\\w+\\.)");
         Map<String, String> settings = kind.equals("sink")
-                ? hawser.sink("checked", change)
-                : hawser.source("checked", change);
+                ? hawser.sink("checked", changes)
+                : hawser.source("checked", changes);
         String refusal = assertThrows(IllegalArgumentException.class, () -> worker.put("checked", settings))
                 .getMessage();
         assertTrue(refusal.contains(cause), refusal);

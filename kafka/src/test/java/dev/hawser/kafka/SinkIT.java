@@ -1,6 +1,7 @@
 package dev.hawser.kafka;
 
 import static dev.hawser.kafka.Await.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,6 +12,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +22,8 @@ import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -214,6 +218,45 @@ class SinkIT extends Rig {
     }
 
     @Test
+    void aBadRecordThatWasLargerBeforeItsTransformationStopsTheTaskToo() throws Exception {
+        ProducerRecord<String, String> scanned = new ProducerRecord<>(name, "a", "{");
+        scanned.headers().add("scan", new byte[1_200_000]);
+        broker.producer.send(scanned).get();
+        worker.put(name, hawser.sink(name, withDeadLetters("producer.override.max.request.size", "transforms=drop",
+                "transforms.drop.type=org.apache.kafka.connect.transforms.DropHeaders",
+                "transforms.drop.headers=scan", "errors.log.enable=true", "errors.log.include.messages=true")));
+        assertFailsBefore(0, "cannot go to the dead letter topic");
+    }
+
+    @Test
+    void soDoesOneThatTheDeadLettersProducerRefusesForAnotherCause() throws Exception {
+        broker.send(name, "a", "{".repeat(100_000));
+        worker.put(name, hawser.sink(name, withDeadLetters("producer.override.buffer.memory=50000")));
+        assertFailsBefore(0, "cannot go to the dead letter topic");
+    }
+
+    @Test
+    void keysThatStringConverterHasChangedAreNotMerged() throws Exception {
+        broker.send(name, "Müller", "1");
+        try (KafkaProducer<byte[], String> latin = new KafkaProducer<>(Map.of("bootstrap.servers", broker.address),
+                new ByteArraySerializer(), new StringSerializer())) {
+            for (String key : List.of("Müller", "Möller")) {
+                latin.send(new ProducerRecord<>(name, key.getBytes(ISO_8859_1), "2")).get();
+            }
+        }
+        worker.put(name, hawser.sink(name, "key.converter=org.apache.kafka.connect.storage.StringConverter"));
+        assertFailsBefore(1, "set key.converter to ByteArrayConverter");
+        assertEquals(List.of("1"), hawser.data(name));
+    }
+
+    private void assertFailsBefore(long offset, String cause) throws Exception {
+        eventually(() -> assertTrue(broker.committedBy(name) > offset
+                || worker.status(name).at("/tasks/0/state").asText().equals("FAILED")));
+        assertTrue(broker.committedBy(name) <= offset, "the record's offset is committed");
+        assertTrue(worker.awaitFailure(name, cause).contains("offset " + offset + " of " + name));
+    }
+
+    @Test
     void aStoredRecordIsNoDeadLetterBesideARefusedOneOfItsTenant() throws Exception {
         broker.send(name, "a", null);
         broker.send(name, "b", "1");
@@ -336,8 +379,10 @@ class SinkIT extends Rig {
         worker.call("DELETE", "/connectors/" + name + "/offsets", null);
     }
 
+    /** A letter that Kafka takes before its report has returned is sent twice, which the linger rules out. */
     private String[] withDeadLetters(String... more) {
-        return joined(more, "errors.tolerance=all", "errors.deadletterqueue.topic.name=" + name + "-dead",
+        return joined(more, "errors.tolerance=all", "producer.override.linger.ms=500",
+                "errors.deadletterqueue.topic.name=" + name + "-dead",
                 "errors.deadletterqueue.topic.replication.factor=1",
                 "errors.deadletterqueue.context.headers.enable=true",
                 "producer.override.max.request.size=4000000");

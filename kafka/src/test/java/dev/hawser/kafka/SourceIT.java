@@ -87,6 +87,37 @@ class SourceIT extends Rig {
     }
 
     @Test
+    void twoTenantsNeverShareATopicThatIsNamedForOne() throws Exception {
+        hawser.admin("credential", "create", "--all-tenants", "--read", "--out", hawser.profile("shared"));
+        String start = Feeds.of(hawser.client).end(FeedScope.ofAllTenants());
+        worker.put("shared", hawser.source("shared", "hawser.tenant", "hawser.all.tenants=true",
+                "hawser.topic={tenant}-{type}", "hawser.start.cursor=" + start));
+        hawser.createTenant("east", 1);
+        hawser.append("east", "a", "bank-Paid", "1");
+        assertValues("east-bank-Paid", "1");
+        hawser.createTenant("east-bank", 1);
+        hawser.append("east-bank", "a", "Paid", "2");
+        worker.awaitFailure("shared", "the tenant 'east-bank' could share a topic");
+        assertValues("east-bank-Paid", "1");
+    }
+
+    @Test
+    void aRunningTaskThatAcceptsLossGoesOnAfterARecovery() throws Throwable {
+        try (Hawser own = Hawser.ofThreeNodes(dir.resolve("recovered"), 1)) {
+            own.createTenant("lossy", 1);
+            worker.put("lossy", own.source("lossy", "hawser.accept.loss=true"));
+            own.append("lossy", "a", "Paid", "1");
+            assertValues("lossy-out", "1");
+            own.loseAfter(() -> {
+                own.append("lossy", "a", "Paid", "2");
+                assertValues("lossy-out", "1", "2");
+            });
+            own.append("lossy", "a", "Paid", "3");
+            assertEquals("3", broker.read("lossy-out", 3).getLast().value());
+        }
+    }
+
+    @Test
     void anotherFeedsOffsetIsRefusedUntilItIsReset() throws Exception {
         for (String tenant : List.of("1", "2")) {
             hawser.createTenant(tenant, 1);
