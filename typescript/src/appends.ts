@@ -1,12 +1,8 @@
 import type { Appended } from './batches.js';
+import { Doubts, type Target } from './doubts.js';
 import { HawserError, isRetryable, OutcomeUnknownError } from './errors.js';
 import { Gatherer, MOST_CHARACTERS, MOST_EVENTS } from './gatherer.js';
 import type { Cluster } from './net/cluster.js';
-
-interface Target {
-  tenant: string;
-  stream: string;
-}
 
 interface Waiting {
   events: string[];
@@ -17,18 +13,15 @@ interface Waiting {
   reject: (error: unknown) => void;
 }
 
-/** Refusals that every try of the same request gets, whenever it arrives. */
-const FINAL = ['id_conflict', 'erased', 'bad_request', 'too_large'];
-
 /** Sends each stream's appends in the order of their calls, one request at a time. Those that wait share the next. */
 export class Appends {
   readonly #gatherer: Gatherer;
   readonly #queues = new Map<string, Waiting[]>();
-  /** By stream, the events of a request that ended as unknown. It may still be on its way, so no other may pass it. */
-  readonly #inDoubt = new Map<string, string[]>();
+  readonly #doubts: Doubts;
 
   constructor(cluster: Cluster) {
     this.#gatherer = new Gatherer(cluster);
+    this.#doubts = new Doubts(cluster, this.#gatherer);
   }
 
   add(target: Target, events: string[], expectedVersion: number | undefined): Promise<Appended> {
@@ -43,18 +36,20 @@ export class Appends {
 
   async #drain(key: string, target: Target, queue: Waiting[]): Promise<void> {
     this.#queues.set(key, queue);
-    if (this.#inDoubt.has(key)) await this.#settleDoubt(key, target, queue);
+    if (this.#doubts.events(key)) await this.#settleDoubt(key, target, queue);
     while (queue.length > 0) {
       const sent = queue.splice(0, sharing(queue));
       try {
-        for (const stored of settle(sent, await this.#send(target, sent))) this.#askForResult(target, stored);
+        const result = await this.#send(target, sent);
+        this.#doubts.succeeded(key, result);
+        for (const stored of settle(sent, result)) this.#askForResult(target, stored);
       } catch (error) {
         if (sent.length > 1 && !isRetryable(error))
           queue.unshift(...sent.map((append) => ({ ...append, alone: true })));
         else for (const append of sent) append.reject(error);
         // A later append ends the chances of one that expects a version.
         if (error instanceof OutcomeUnknownError && sent[0]?.expectedVersion === undefined)
-          this.#inDoubt.set(key, eventsOf(sent));
+          this.#doubts.add(key, eventsOf(sent));
         // It may be repeated, or may still commit, and must not land behind those that were called after it.
         if (isRetryable(error)) holdBack(queue, error);
       }
@@ -62,21 +57,17 @@ export class Appends {
     this.#queues.delete(key);
   }
 
-  /** Sends those events again. Once they are stored, a late try is only a duplicate. Until then the queue's appends fail. */
-  async #settleDoubt(key: string, { tenant, stream }: Target, queue: Waiting[]): Promise<void> {
+  /** While the doubt remains, the queue's appends fail. */
+  async #settleDoubt(key: string, target: Target, queue: Waiting[]): Promise<void> {
     try {
-      await this.#gatherer.send(tenant, { stream, events: this.#inDoubt.get(key) ?? [], expectedVersion: undefined });
+      await this.#doubts.settle(key, target);
     } catch (error) {
-      if (!(error instanceof HawserError && FINAL.includes(error.code))) {
-        const doubtful = new Set(this.#inDoubt.get(key));
-        for (const append of queue) {
-          if (append.events.some((event) => doubtful.has(event))) append.reject(asUnknown(error));
-        }
-        holdBack(queue, error);
-        return;
+      const doubtful = new Set(this.#doubts.events(key));
+      for (const append of queue) {
+        if (append.events.some((event) => doubtful.has(event))) append.reject(asUnknown(error));
       }
+      holdBack(queue, error);
     }
-    this.#inDoubt.delete(key);
   }
 
   /** Its events are stored, perhaps by this client, so it needs no turn and can no longer fail definitely. */

@@ -311,3 +311,26 @@ test('an idle worker ends without an error though it cannot leave', async (t) =>
   await tenant.work('g', assert.fail, { signal: stop.signal, onTrouble: () => stop.abort() });
   assert.match(node.requests.at(-1).url, /leave/);
 });
+
+test('an unknown append is not sent past the loss of those before it', async (t) => {
+  const conflict = (version) => refuses(409, 'version_conflict', { current_version: version });
+  const cases = [
+    [[saves], 'b@4 a'],
+    [[conflict(2)], 'b@4 a'],
+    [[conflict(7), refuses(410, 'lost_in_restore')], 'b@4 token a'],
+    [[conflict(7), ({ reply }) => reply(200, { events: [] })], 'b@4 token b a'],
+    [[conflict(7), refuses(403, 'forbidden')], 'b@4 token b a'],
+  ];
+  for (const [steps, expected] of cases) {
+    const { node, tenant } = await scripted(t, [saves, unclear['a 504'], refuses(503, 'disk_full'), ...steps, saves]);
+    await tenant.append('s', EVENT);
+    await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
+    await tenant.append('s', EVENT);
+    const sent = node.requests.slice(3).map(({ url, body }) => {
+      if (url.includes('token=t')) return 'token';
+      const { events, expected_version } = JSON.parse(body);
+      return events[0].id + (expected_version ? `@${expected_version}` : '');
+    });
+    assert.equal(sent.join(' '), expected);
+  }
+});
