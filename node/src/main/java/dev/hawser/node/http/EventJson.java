@@ -26,11 +26,13 @@ public final class EventJson {
     private static final int PIECE_BYTES = 128 << 10;
     /** About what an event takes beside its data. */
     private static final int FIELD_BYTES = 256;
+    /** Escapes can triple a text, and a line must fit {@link Lines#LONGEST_BYTES}. */
+    private static final int EXACT_TEXT_BYTES = 256 << 10;
 
     /** What becomes of a tab or a line break between a payload's tokens. */
     public enum Breaks {
         KEPT,
-        /** For JSON Lines. The exact text of a payload that this changes goes beside it, as a string. */
+        /** For JSON Lines. If the line would not give a payload back exactly, its text or its {@link Spacing} goes beside it. */
         SPACES,
         /** For server-sent events: a line break starts a new data line, so none can start another field. */
         DATA_LINES;
@@ -231,8 +233,9 @@ public final class EventJson {
     private void payload(String field, byte[] bytes, boolean isJson, Breaks breaks) throws IOException {
         if (isJson) {
             byte[] shown = breaks.applyTo(bytes);
-            if (breaks == Breaks.SPACES && !Arrays.equals(shown, bytes)) {
-                json.writeStringField(field + "_text", new String(bytes, StandardCharsets.UTF_8));
+            if (breaks == Breaks.SPACES && (!Arrays.equals(shown, bytes) || Spacing.isWhite(bytes[0])
+                    || Spacing.isWhite(bytes[bytes.length - 1]))) {
+                exactly(field, bytes);
             }
             json.writeFieldName(field);
             json.writeRawValue("");
@@ -244,6 +247,14 @@ public final class EventJson {
             }
             json.writeFieldName(field + "_base64");
             json.writeRawUTF8String(base64, 0, Base64.getEncoder().encode(bytes, base64));
+        }
+    }
+
+    private void exactly(String field, byte[] bytes) throws IOException {
+        if (bytes.length <= EXACT_TEXT_BYTES) {
+            json.writeStringField(field + "_text", new String(bytes, StandardCharsets.UTF_8));
+        } else {
+            json.writeStringField(field + "_spacing", Spacing.of(bytes));
         }
     }
 

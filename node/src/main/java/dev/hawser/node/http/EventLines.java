@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The lines of a file to import, for HTTP and the command. Parsing costs more than storing, so cores share it. */
 public final class EventLines {
     private static final List<String> FIELDS = Stream
-            .of(List.of("tenant", "stream"), EventFields.NAMES, List.of("data_text", "metadata_text"))
+            .of(List.of("tenant", "stream"), EventFields.NAMES, List.of("data_text", "data_spacing", "metadata_text"))
             .flatMap(List::stream).toList();
     private static final int BATCH_BYTES = 64 << 10;
     /** Bounds how many short lines a batch has, since a bad one costs far more than its bytes. */
@@ -144,6 +144,7 @@ public final class EventLines {
         String tenant = null;
         String stream = null;
         String dataText = null;
+        String dataSpacing = null;
         String metadataText = null;
         EventFields event = new EventFields();
         BodyReader.Fields fields = body.object("the line", known);
@@ -154,6 +155,7 @@ public final class EventLines {
                 case "id" -> event.id = body.stringOrNumber(field);
                 case "type", "data", "data_base64", "metadata", "occurred_at" -> event.read(field, body);
                 case "data_text" -> dataText = body.string(field);
+                case "data_spacing" -> dataSpacing = body.string(field);
                 case "metadata_text" -> metadataText = body.string(field);
                 default -> body.rawValue();
             }
@@ -165,7 +167,8 @@ public final class EventLines {
             throw Problem.badRequest("the line needs an id, by which a second run knows that it is stored");
         }
         Event shown = event.toEvent(body);
-        Event whole = new Event(shown.id(), shown.type(), exactly("data", shown.data(), dataText), shown.json(),
+        byte[] data = dataSpacing == null ? exactly("data", shown.data(), dataText) : spaced(shown.data(), dataSpacing);
+        Event whole = new Event(shown.id(), shown.type(), data, shown.json(),
                 exactly("metadata", shown.metadata(), ignored.contains("metadata") ? null : metadataText),
                 shown.occurredAt());
         return stream.startsWith(Limits.POSITION_PREFIX) && !whole.json()
@@ -179,13 +182,24 @@ public final class EventLines {
             return shown;
         }
         byte[] exact = text.getBytes(StandardCharsets.UTF_8);
-        if (JsonText.problem(exact) != null
-                || !Event.json("", "", new String(exact, StandardCharsets.UTF_8))
-                        .repeats(Event.json("", "", new String(shown, StandardCharsets.UTF_8)))) {
+        if (!isSameJson(exact, shown)) {
             throw Problem.badRequest(
                     field + "_text differs from " + field + " in more than white space; remove it to store " + field);
         }
         return exact;
+    }
+
+    private static byte[] spaced(byte[] shown, String spacing) {
+        byte[] exact = Spacing.restore(shown, spacing);
+        if (exact == null || !isSameJson(exact, shown)) {
+            throw Problem.badRequest("data_spacing does not fit data; remove it to store data as the line has it");
+        }
+        return exact;
+    }
+
+    private static boolean isSameJson(byte[] exact, byte[] shown) {
+        return JsonText.problem(exact) == null
+                && new Event("", "", exact, true).repeats(new Event("", "", shown, true));
     }
 
     /** Names the cause where the whole file is in another shape. */

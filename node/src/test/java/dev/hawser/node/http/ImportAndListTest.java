@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Guard;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
@@ -21,6 +22,7 @@ import dev.hawser.client.ReadOptions;
 import dev.hawser.client.StreamList;
 import dev.hawser.directory.records.Access;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -131,6 +133,20 @@ class ImportAndListTest {
         assertEquals(400, cluster.post(1, key, path, line.replace("\"total\": 12.50", "\"total\": 0")).status());
         assertEquals(200, cluster.post(1, key, path, line).status());
         assertEquals(event, cluster.nodes.admin().event("exact", "s", "e").orElseThrow().event());
+    }
+
+    @Test
+    void aPrintedLineImportsExactlyHoweverLargeOrPaddedItIs() {
+        String key = cluster.tenant("padded", 1);
+        int items = Limits.APPEND_BYTES / 8 - 4000;
+        for (String data : List.of("[" + "\n\t\"a b\", ".repeat(items - items / 8) + "0]\r\n", " {\"a\": 1} ", "1 ",
+                "[" + "\"\uD83D\uDE00\",\n".repeat(items) + "0]", "[" + "\"\uD83D\uDE00\",\n".repeat(30_000) + "0]")) {
+            Event event = Event.json("e" + data.length(), "T", data).withMetadata(" {}").withOccurredAt(Instant.EPOCH);
+            String line = EventJson.line(new StoredEvent("padded", "s", 1, 1, 0, event));
+            assertTrue(line.getBytes(StandardCharsets.UTF_8).length <= Lines.LONGEST_BYTES, "the line is too long");
+            assertEquals(200, cluster.post(1, key, "/v1/import?ignore=version,time", line).status());
+            assertEquals(event, cluster.nodes.admin().event("padded", "s", event.id()).orElseThrow().event());
+        }
     }
 
     @Test
