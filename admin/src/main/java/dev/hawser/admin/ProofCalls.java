@@ -66,10 +66,11 @@ public record ProofCalls(HawserClient client, String tenant) {
         return call(node, ATTEST, request().list(bodies, CheckpointBody::write), Seal::read);
     }
 
-    /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint covers. */
-    public CompletableFuture<byte[]> page(int node, CheckpointBody covering, long first, long last) {
+    /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint covers, for the export with this challenge. */
+    public CompletableFuture<byte[]> page(int node, CheckpointBody covering, long first, long last, String challenge) {
         return client.callAsync(node, PAGE,
-                covering.write(request()).number(first).number(last).number(ExportFile.NEWEST).toBytes());
+                covering.write(request()).number(first).number(last).number(ExportFile.NEWEST).string(challenge)
+                        .toBytes());
     }
 
     private WireWriter request() {

@@ -5,6 +5,8 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -82,6 +84,12 @@ public final class ExportPage {
 
     public byte[] bytes() {
         return bytes;
+    }
+
+    /** Whether the tenant erases a stream in it. */
+    public boolean hasErasure() {
+        return items.stream().anyMatch(item -> item.own != null && item.own.body() instanceof RulingEntry entry
+                && entry.ruling() instanceof Removal removal && removal.scope() == Removal.Scope.STREAM);
     }
 
     /** The number of entries that the page says it has. */

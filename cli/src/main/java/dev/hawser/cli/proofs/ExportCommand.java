@@ -11,6 +11,7 @@ import dev.hawser.files.Syncs;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -96,18 +97,40 @@ public final class ExportCommand extends HawserCommand {
 
     private ExportChecker write(HawserClient client, FileChannel file, Path partial)
             throws IOException, InterruptedException {
-        Exporter exporter = new Exporter(client, tenant);
         TrustRoot root = TrustRoots.ofProfile(profilePath());
-        OutputStream sink = Channels.newOutputStream(file);
-        ExportChecker checker = file.size() == 0
-                ? null
-                : resume(exporter, TrustRoots.updated(root, Objects.requireNonNull(client.provenMap()),
-                        exporter.head().evidence()), file, partial);
-        if (checker == null) {
-            checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
-            file.truncate(0);
-            ExportFile.writeHead(sink, checker.head());
+        if (file.size() > 0) {
+            try {
+                Exporter exporter = new Exporter(client, tenant);
+                ExportChecker begun = resume(client, exporter, root, file, partial);
+                if (begun != null) {
+                    return finish(exporter, begun, file);
+                }
+            } catch (HawserException | ProofException stop) {
+                boolean erased = stop instanceof HawserException refusal && refusal.code() == ErrorCode.ERASED;
+                if (!erased && file.size() > 0) {
+                    throw stop;
+                }
+                terminal().note(
+                        "hawser: events have been removed since " + partial + " was begun, so the export starts again");
+            }
         }
+        file.truncate(0);
+        Exporter exporter = new Exporter(client, tenant);
+        ExportChecker checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
+        ExportFile.writeHead(Channels.newOutputStream(file), checker.head());
+        try {
+            return finish(exporter, checker, file);
+        } catch (ProofException unproved) {
+            if (checker.lacksRemovals()) {
+                terminal().note("hawser: if events have been removed since the export began, export again");
+            }
+            throw unproved;
+        }
+    }
+
+    private ExportChecker finish(Exporter exporter, ExportChecker checker, FileChannel file)
+            throws IOException, InterruptedException {
+        OutputStream sink = Channels.newOutputStream(file);
         long total = checker.head().checkpoints().stream().mapToLong(each -> each.body().position().index()).sum();
         CompletableFuture<Void> syncing = CompletableFuture.completedFuture(null);
         while (!checker.unfinished().isEmpty()) {
@@ -141,7 +164,6 @@ public final class ExportCommand extends HawserCommand {
         } catch (ProofException unproved) {
             if (checker.lacksRemovals()) {
                 file.truncate(0);
-                terminal().note("hawser: if a purge has run since the export began, export again");
             }
             throw unproved;
         }
@@ -156,13 +178,17 @@ public final class ExportCommand extends HawserCommand {
     }
 
     /** Returns null if what the file has begun no longer holds, or would not answer this command's challenge. */
-    private @Nullable ExportChecker resume(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
+    private @Nullable ExportChecker resume(HawserClient client, Exporter exporter, TrustRoot root, FileChannel file,
+            Path partial)
             throws IOException, InterruptedException {
         if (!ExportFile.startsAt(new BufferedInputStream(Channels.newInputStream(file)))) {
             throw CliException.failed(partial + " is not an export; move it away, or choose another --out");
         }
+        Exporter scout = new Exporter(client, tenant);
+        ExportHead now = scout.head();
+        TrustRoot current = TrustRoots.updated(root, Objects.requireNonNull(client.provenMap()), now.evidence());
         try {
-            ExportFile begun = new ExportFile(Channels.newInputStream(file.position(0)), root);
+            ExportFile begun = new ExportFile(Channels.newInputStream(file.position(0)), current);
             if (!begun.checker().head().tenant().tenant().equals(tenant)) {
                 throw CliException
                         .failed("cannot resume " + partial + ": it is another tenant's; delete it to start again");
@@ -176,6 +202,9 @@ public final class ExportCommand extends HawserCommand {
                 ProofException.require(exporter.isInLog(checkpoint.body(), answered),
                         "shard " + checkpoint.body().shard() + " no longer has the entries that it began with");
             }
+            ProofException.require(now.tenant().id().equals(begun.checker().head().tenant().id()),
+                    "it is of an earlier tenant with this name");
+            ProofException.require(!scout.hasErasure(begun.checker().head(), now), "a stream has been erased since");
             terminal().note("hawser: resuming " + partial + ", up to the position at which it began");
             while (begun.checkPage(_ -> {})) {
                 terminal().progress("checked " + begun.checker().entries() + " entries");

@@ -51,6 +51,8 @@ public final class Exporter {
     private final LinkWindow window = new LinkWindow();
     private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
     private Reply.Routes routes;
+    /** Of the export whose pages it fetches. */
+    private String challenge = "";
     /** Follows the size of the entries, so that most ranges just fit in a page. */
     private long entriesPerPage = 64;
     /** Ranks the nodes, differently for each export. */
@@ -69,6 +71,7 @@ public final class Exporter {
     }
 
     public ExportHead head(String challenge) throws InterruptedException {
+        this.challenge = challenge;
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             try {
@@ -111,13 +114,32 @@ public final class Exporter {
 
     /** False if the shard has lost the entry, as in a put-back. A replica that has proved its end is not merely behind. */
     boolean isInLog(CheckpointBody body, String challenge) throws InterruptedException {
+        this.challenge = challenge;
         long index = body.position().index();
         return index == 0 || atAnyReplica(body.shard(), node -> calls.end(node, body.shard(), challenge)
-                .thenCompose(_ -> calls.page(node, body, index, index).thenApply(_ -> true).exceptionallyCompose(
-                        failure -> failure.getCause() instanceof HawserException refused
-                                && refused.code() == ErrorCode.BEHIND
-                                        ? CompletableFuture.completedFuture(false)
-                                        : CompletableFuture.failedFuture(failure))));
+                .thenCompose(
+                        _ -> calls.page(node, body, index, index, challenge).thenApply(_ -> true).exceptionallyCompose(
+                                failure -> failure.getCause() instanceof HawserException refused
+                                        && refused.code() == ErrorCode.BEHIND
+                                                ? CompletableFuture.completedFuture(false)
+                                                : CompletableFuture.failedFuture(failure))));
+    }
+
+    /** Whether the tenant has erased a stream between the ends of two heads. Use this exporter for nothing else afterwards. */
+    boolean hasErasure(ExportHead from, ExportHead to) throws InterruptedException {
+        for (int at = 0; at < to.checkpoints().size(); at++) {
+            CheckpointBody body = to.checkpoints().get(at).body();
+            for (long next = from.checkpoints().get(at).body().position().index() + 1; next <= body.position()
+                    .index();) {
+                ExportPage page = page(List.of(body), next);
+                if (page.hasErasure()) {
+                    return true;
+                }
+                ProofException.require(page.count() > 0, "a node gave an empty page");
+                next += page.count();
+            }
+        }
+        return false;
     }
 
     /** The page that starts at an index of the first unfinished shard. Ask in order. */
@@ -164,7 +186,8 @@ public final class Exporter {
 
     private CompletableFuture<ExportPage> fetch(int node, CheckpointBody body, long first, long last) {
         long askedAt = System.nanoTime();
-        return calls.page(node, body, first, last).whenComplete((_, failure) -> window.ended(askedAt, failure == null))
+        return calls.page(node, body, first, last, challenge)
+                .whenComplete((_, failure) -> window.ended(askedAt, failure == null))
                 .thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
     }
 

@@ -67,6 +67,7 @@ public final class ProofOperations {
     private final Directory directory;
     private final HawserClient client;
     private final EvidenceGatherer gatherer;
+    private final BegunExports exports = new BegunExports();
 
     private ProofOperations(Engine engine, HawserClient client) {
         this.engine = engine;
@@ -181,6 +182,8 @@ public final class ProofOperations {
         // The time is taken first, so that the position covers all that was acknowledged before it.
         long now = System.currentTimeMillis();
         LogPosition position = freshCommit(shard);
+        exports.note(tenant.id(), shard, challenge,
+                await(engine.histories().read(Payer.tenant(tenant.name()), history -> history.rulings(shard))));
         WireWriter out = new WireWriter();
         new End(position, now,
                 engine.signer().seal(End.statement(directory.cluster(), tenant.id(), challenge, shard, position, now)))
@@ -211,6 +214,7 @@ public final class ProofOperations {
         long first = in.number();
         long last = in.number();
         boolean takesFormat4 = in.hasMore() && in.number() >= 4;
+        String challenge = in.hasMore() ? in.string() : null;
         WireReader.require(first >= 1 && first <= last && last <= covering.position().index(), "bad range");
         // A client learns the hashes of committed entries only, so this keeps uncommitted ones from it.
         Payer payer = Payer.tenant(tenant.name());
@@ -221,7 +225,9 @@ public final class ProofOperations {
         }
         Operations.reserveProof();
         return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
-            ExportedEntries exported = new ExportedEntries(history, shard, tenant.id(), covering.position().index());
+            long end = covering.position().index();
+            ExportedEntries exported = new ExportedEntries(history, shard, tenant.id(), end,
+                    exports.before(tenant.id(), shard, challenge, end));
             long began = System.nanoTime();
             return ExportPage.encode(index -> history.neighboursHeader(shard, index, tenant.id()),
                     index -> readable(exported.withoutRemoved(held(history.scan(shard, index), shard)), tenant,
