@@ -21,5 +21,6 @@ Each test was seen to fail without its fix.
 | A model tester of the fix | `StringConverter` turned the Latin-1 keys `Müller` and `Möller` into one. | Its text with U+FFFD makes a bad record, even if the producer meant that character. Refusing the converter would stop every sink that has sound keys. | `SinkIT.keysThatStringConverterHasChangedAreNotMerged` |
 | A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | A source of all tenants stops at a tenant whose name has the separator. A rule on types would let any tenant stop it, and escapes would rename topics. | `SourceIT.twoTenantsNeverShareATopicThatIsNamedForOne`, `EventMapperTest` |
 | The same | Metadata that is not UTF-8 was changed. | It goes in `hawser.metadata_base64`. | `EventMapperTest` |
-| The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRunningTaskThatAcceptsLossGoesOnAfterARecovery` |
+| The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRecoveryStopsATaskThatLostItsOffsetButNotOneThatAcceptsLoss` |
 | A model, by reading | With `StringConverter` for values, which may be the worker's, the source writes an array's address for the data. | `UnsafeSettings` refuses that. | `SettingsIT` |
+| A model tester, whose part was the clients | A source without transactions that died in the outage went past the recovery in silence, since its last offset was before the cut. | Each offset names the history (`CopiedHistory`). A task that starts in another fails, unless it accepts losses. The cost is that it also fails if nothing was lost, and starts only once all its shards answer. | The same test of `SourceIT` |

@@ -2,21 +2,15 @@ package dev.hawser.kafka;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.api.ShardRange;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.HistoryGuard;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * records whose offsets are committed. The settings hold that name because Connect keeps nothing else for a sink across a restart.
  */
 final class Clearance {
-    static final String ORIGINAL = "original";
-
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** The answers to the call {@code access} for a credential that writes, reads and writes, or is an admin's. */
     private static final List<Integer> WRITERS = List.of(1, 2, 3);
@@ -64,7 +56,7 @@ final class Clearance {
             if (check != null && (!granted || check.isDone())) {
                 check.get(most.toNanos(), TimeUnit.NANOSECONDS);
                 endCheck();
-                requireAccepted(name(guard.recovered()));
+                requireAccepted(Histories.name(guard));
                 granted = true;
             }
             return guard;
@@ -100,9 +92,8 @@ final class Clearance {
     private CompletableFuture<List<Integer>> shards() {
         return anyTenant
                 ? client.callAsync(0, "access", new byte[0]).thenAccept(Clearance::requireWriter)
-                        .thenCompose(writer -> client.routesAsync())
-                        .thenApply(routes -> IntStream.range(0, routes.shards().size()).boxed().toList())
-                : client.locateAsync(tenant).thenApply(ShardRange::shards);
+                        .thenCompose(writer -> Histories.shards(client, null))
+                : Histories.shards(client, tenant);
     }
 
     /** Otherwise every tenant would be forbidden, and each record would be blamed for that. */
@@ -110,15 +101,6 @@ final class Clearance {
         if (!WRITERS.contains((int) access[0])) {
             throw HawserException.of(Reply.Failure.of(ErrorCode.FORBIDDEN, "the credential may not write events"));
         }
-    }
-
-    /** Connectors' settings have these names, so the form can never change. */
-    private static String name(SortedMap<Integer, Integer> recovered) {
-        return recovered.isEmpty()
-                ? ORIGINAL
-                : HexFormat.of()
-                        .toHexDigits(UUID.nameUUIDFromBytes(recovered.toString().getBytes(StandardCharsets.UTF_8))
-                                .getLeastSignificantBits());
     }
 
     private void requireAccepted(String name) {

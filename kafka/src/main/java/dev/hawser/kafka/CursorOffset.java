@@ -13,17 +13,22 @@ final class CursorOffset extends AbstractMap<String, String> {
     /** The same for every feed: a connector that is turned to another one has its cursor refused, and does not start over. */
     static final Map<String, String> PARTITION = Map.of("feed", "hawser");
     static final String KEY = "cursor";
+    /** See {@link CopiedHistory}. It is left out while it is the original. */
+    static final String HISTORY = "history";
 
     private final FeedBatch batch;
     private final int position;
+    private final String history;
 
-    CursorOffset(FeedBatch batch, int position) {
+    CursorOffset(FeedBatch batch, int position, String history) {
+        this.history = history;
         this.batch = batch;
         this.position = position;
     }
 
     @Override
     public Set<Map.Entry<String, String>> entrySet() {
-        return Set.of(Map.entry(KEY, batch.cursorAfter(position)));
+        Map.Entry<String, String> cursor = Map.entry(KEY, batch.cursorAfter(position));
+        return history.equals(Histories.ORIGINAL) ? Set.of(cursor) : Set.of(cursor, Map.entry(HISTORY, history));
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -27,27 +28,38 @@ final class FeedReader implements AutoCloseable {
     private final FeedScope scope;
     private final EventMapper mapper;
     private final boolean acceptLoss;
+    private final boolean exactlyOnce;
     private final HawserClient client;
+    private final CopiedHistory history;
     private @Nullable String start;
     private @Nullable FeedBatch last;
     private @Nullable Follower follower;
     private final Warnings outages = new Warnings(LOG,
             "Cannot read all of Hawser's feed just now, and will keep trying: {}");
 
-    /** @param start a cursor, or null for the beginning */
-    FeedReader(AbstractConfig config, @Nullable String start) {
-        this.start = start;
+    /** @param offset the last that was committed, or null */
+    FeedReader(AbstractConfig config, @Nullable Map<String, Object> offset, boolean exactlyOnce) {
+        start = offset == null
+                ? config.getString(HawserSourceConnector.START_CURSOR)
+                : String.valueOf(offset.get(CursorOffset.KEY));
         scope = new FeedScope(config.getString(Settings.TENANT), config.getString(Settings.STREAM))
                 .withTypes(config.getList(HawserSourceConnector.TYPES).toArray(String[]::new));
         mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC),
                 config.getBoolean(HawserSourceConnector.ALL_TENANTS));
         acceptLoss = config.getBoolean(HawserSourceConnector.ACCEPT_LOSS);
         client = Settings.connect(config);
+        history = new CopiedHistory(client, scope.tenant(),
+                offset != null && offset.get(CursorOffset.HISTORY) instanceof String name ? name : Histories.ORIGINAL,
+                acceptLoss);
+        this.exactlyOnce = exactlyOnce;
     }
 
     /** The next records, or none after a short wait. */
-    List<SourceRecord> next() {
+    List<SourceRecord> next() throws InterruptedException {
         try {
+            if (!exactlyOnce && !history.allows(follower != null && follower.currentAt() != null, WAIT)) {
+                return List.of();
+            }
             if (follower == null) {
                 follower = follow();
             }
@@ -56,11 +68,13 @@ final class FeedReader implements AutoCloseable {
             warnOf(follower.trouble());
             batch.gaps().forEach(gap -> LOG.warn("Passing over {}, which Kafka will not get.", gap.describe()));
             return IntStream.range(0, batch.events().size())
-                    .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i))).toList();
+                    .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i, history.name())))
+                    .toList();
         } catch (HawserException e) {
             if (e.code() == ErrorCode.LOST_IN_RESTORE && acceptLoss && follower != null) {
                 follower.close();
                 follower = null;
+                history.forget();
                 start = last == null ? start : last.cursor();
             } else if (!e.code().isPassing()) {
                 throw new ConnectException(

@@ -35,7 +35,7 @@ public final class HawserSinkConnector extends SinkConnector {
                 .define(FORMAT, ConfigDef.Type.STRING, JSON, ConfigDef.ValidString.in(JSON, "binary"),
                         Importance.MEDIUM,
                         "Whether a record's value is stored as JSON, which it must then be, or as binary data.")
-                .define(HISTORY, ConfigDef.Type.STRING, Clearance.ORIGINAL, new ConfigDef.NonNullValidator(),
+                .define(HISTORY, ConfigDef.Type.STRING, Histories.ORIGINAL, new ConfigDef.NonNullValidator(),
                         Importance.LOW,
                         "After a restore or a recovery of Hawser: the name that the failed task gives, once the offsets are moved back.")
                 .define(GENERATIONS, ConfigDef.Type.STRING, "",

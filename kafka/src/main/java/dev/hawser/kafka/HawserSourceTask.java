@@ -30,10 +30,8 @@ public final class HawserSourceTask extends SourceTask {
         if (UnsafeSettings.requiresExactlyOnce(settings)) {
             trials.end();
         }
-        Map<String, Object> offset = context.offsetStorageReader().offset(CursorOffset.PARTITION);
-        reader = new FeedReader(config, offset == null
-                ? config.getString(HawserSourceConnector.START_CURSOR)
-                : String.valueOf(offset.get(CursorOffset.KEY)));
+        reader = new FeedReader(config, context.offsetStorageReader().offset(CursorOffset.PARTITION),
+                UnsafeSettings.requiresExactlyOnce(settings));
     }
 
     @Override

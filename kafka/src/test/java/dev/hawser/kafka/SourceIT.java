@@ -102,18 +102,34 @@ class SourceIT extends Rig {
     }
 
     @Test
-    void aRunningTaskThatAcceptsLossGoesOnAfterARecovery() throws Throwable {
+    void aRecoveryStopsATaskThatLostItsOffsetButNotOneThatAcceptsLoss() throws Throwable {
         try (Hawser own = Hawser.ofThreeNodes(dir.resolve("recovered"), 1)) {
             own.createTenant("lossy", 1);
             worker.put("lossy", own.source("lossy", "hawser.accept.loss=true"));
+            worker.put("crashed", own.source("lossy", "hawser.topic=crashed-out"));
             own.append("lossy", "a", "Paid", "1");
             assertValues("lossy-out", "1");
             own.loseAfter(() -> {
                 own.append("lossy", "a", "Paid", "2");
                 assertValues("lossy-out", "1", "2");
+                assertValues("crashed-out", "1", "2");
+                // As if a worker without transactions had died before it flushed its offsets.
+                worker.stop("crashed");
+                worker.call("DELETE", "/connectors/crashed/offsets", null);
             });
             own.append("lossy", "a", "Paid", "3");
             assertEquals("3", broker.read("lossy-out", 3).getLast().value());
+
+            worker.resume("crashed");
+            worker.awaitFailure("crashed", "set hawser.accept.loss to true");
+            assertValues("crashed-out", "1", "2");
+            worker.put("crashed", own.source("lossy", "hawser.topic=crashed-out", "hawser.accept.loss=true"));
+            assertValues("crashed-out", "1", "2", "1", "3");
+            worker.stop("crashed");
+            worker.put("crashed", own.source("lossy", "hawser.topic=crashed-out"));
+            worker.resume("crashed");
+            own.append("lossy", "a", "Paid", "4");
+            assertValues("crashed-out", "1", "2", "1", "3", "4");
         }
     }
 
