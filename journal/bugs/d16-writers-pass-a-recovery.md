@@ -15,3 +15,11 @@
   answer, which is every shard if records choose their tenant.
 - **What a second tester broke.** With one node of `66bfdd3c` down, a model tester's import and sink stored nothing: they waited for every member to call the question too new. A majority now
   settles that (`BatchOutcomeTest.aMajorityThatIsTooOldSettlesAShardsHistory`).
+
+## Leads that were tried
+
+| Lead | Outcome | Test, seen to fail without the fix |
+|---|---|---|
+| `Importer` forgot an unknown outcome once a retry got `frozen`, `forbidden` or `unauthenticated`. | Real: it called events unstored that might be stored. It now ends as unknown, and the command exits with 3. A tolerant sink still makes such a record a dead letter. The leader looks for a repeat before it looks at a freeze, so that is wrong only if the first try arrives after the unfreezing. | `ImporterTest.aRefusalAfterAnUnknownOutcomeIsDefiniteOnlyIfEveryTryGetsIt` |
+| `Importer.confirm` had no time limit in a sink's `put`. | Real. It keeps to the time of `flush`. | `ImporterTest.aFlushKeepsToItsTimeWhileARefusalWaitsForAShard` |
+| A sink whose converters change gets `id_conflict` for redeliveries. | By reading, it does, and nothing is lost. But the message advised a new generation, which would store the topic twice. It now names both causes. | None |

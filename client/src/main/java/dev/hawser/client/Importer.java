@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -64,6 +66,9 @@ public final class Importer {
     /** A tenant's appends of at most this weight, and so of few events, share batches that keep to an append's limits. */
     private static final int SMALL_BYTES = 6 << 10;
     private static final int BATCH_APPENDS = 60;
+    /** Refusals that every try of an event gets, whenever it arrives. */
+    private static final Set<ErrorCode> FINAL = Set.of(ErrorCode.ID_CONFLICT, ErrorCode.ERASED, ErrorCode.BAD_REQUEST,
+            ErrorCode.TOO_LARGE);
 
     private record Numbered(long number, Event event) {}
 
@@ -78,6 +83,8 @@ public final class Importer {
         final Name name;
         final ArrayDeque<Numbered> waiting = new ArrayDeque<>(1);
         int mostEvents = Limits.APPEND_EVENTS;
+        /** How many of the first that wait were in an append that ended as unknown. */
+        int inDoubt;
 
         Lane(Name name) {
             this.name = name;
@@ -103,6 +110,9 @@ public final class Importer {
     /** How long it has waited since the first setback, if nothing was stored since. Its caller's own pauses do not count. */
     private OptionalLong stuckNanos = OptionalLong.empty();
     private @Nullable RefusedException refused;
+    /** Whether an earlier try may have stored the refused event, and some after it. */
+    private boolean refusedInDoubt;
+    private @Nullable CompletableFuture<Void> confirmation;
     private @Nullable Consumer<RefusedException> skipper;
     private Reply.@Nullable Failure lastSetback;
 
@@ -204,18 +214,18 @@ public final class Importer {
 
     /** Stores what was added, and throws {@link RefusedException}: this one, unless an earlier event is refused too. */
     public void stopAt(long number, Reply.Failure failure) throws InterruptedException {
-        refuse(number, failure);
+        refuse(number, failure, false);
         finish();
     }
 
     /**
      * Returns once every event is stored, and each shard has confirmed that it has had no restore or recovery meanwhile. Throws
      * {@link RefusedException} for the first event that cannot be stored, {@link OutcomeUnknownException} if its patience runs
-     * out, or a {@link HawserException} with {@code LOST_IN_RESTORE}. After any of them, start again with another importer.
+     * out or the refused event may be stored already, or a {@link HawserException} with {@code LOST_IN_RESTORE}. After any of them, start again with another importer.
      */
     public void finish() throws InterruptedException {
         flush();
-        confirm();
+        boolean unused = confirm(Long.MAX_VALUE);
     }
 
     /** As {@link #finish()}, for a caller that has more to add: it asks the shards for no confirmation. */
@@ -234,27 +244,40 @@ public final class Importer {
             }
             awaitAnswer(left);
         }
-        if (refused != null) {
-            confirm();
-            throw refused;
+        if (refused != null && confirm(most.toNanos() - (System.nanoTime() - began))) {
+            throw stop(refused);
         }
-        return true;
+        return refused == null;
     }
 
-    private void confirm() throws InterruptedException {
+    private RuntimeException stop(RefusedException refusal) {
+        return refusedInDoubt ? HawserException.of(Outcomes.unknown(refusal.failure)) : refusal;
+    }
+
+    /** Returns false if the shards have not all answered in time. */
+    private boolean confirm(long mostNanos) throws InterruptedException {
         for (long began = System.nanoTime();; Thread.sleep(PAUSE_MILLIS)) {
             try {
-                guard.confirm().get();
-                return;
+                confirmation = confirmation == null ? guard.confirm() : confirmation;
+                confirmation.get(mostNanos - (System.nanoTime() - began), TimeUnit.NANOSECONDS);
+                confirmation = null;
+                return true;
+            } catch (TimeoutException notYet) {
+                return false;
             } catch (ExecutionException e) {
+                confirmation = null;
                 if (!(e.getCause() instanceof HawserException refusal)) {
                     throw new IllegalStateException(e);
                 } else if (refusal.code() == ErrorCode.UNAUTHENTICATED && refused != null) {
-                    throw refused;
+                    throw stop(refused);
                 } else if (!refusal.code().isPassing()) {
                     throw refusal;
                 }
+                lastSetback = refusal.failure();
                 requirePatience(System.nanoTime() - began, refusal.failure());
+                if (System.nanoTime() - began >= mostNanos) {
+                    return false;
+                }
             }
         }
     }
@@ -362,6 +385,9 @@ public final class Importer {
         for (int i = 0; i < results.size(); i++) {
             Sent append = answer.appends.get(i);
             sentBytes -= append.bytes;
+            if (results.get(i) instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                append.lane.inDoubt = Math.max(append.lane.inDoubt, append.events.size());
+            }
             if (tryAlone) {
                 ready.add(append.lane);
             } else {
@@ -377,6 +403,7 @@ public final class Importer {
             for (int i = 0; i < events; i++) {
                 bufferedBytes -= weight(lane.waiting.remove().event);
             }
+            lane.inDoubt = Math.max(0, lane.inDoubt - events);
             int added = ((Reply.Appended) result).written();
             written += added;
             skipped += events - added;
@@ -411,12 +438,13 @@ public final class Importer {
             lane.mostEvents = 1;
             skipper.accept(new RefusedException(left.number, failure));
         } else {
-            refuse(lane.waiting.element().number, failure);
+            refuse(lane.waiting.element().number, failure, lane.inDoubt > 0 && !FINAL.contains(failure.code()));
         }
     }
 
-    private void refuse(long number, Reply.Failure failure) {
+    private void refuse(long number, Reply.Failure failure, boolean inDoubt) {
         if (refused == null || number < refused.number) {
+            refusedInDoubt = inDoubt;
             refused = new RefusedException(number, failure);
         }
     }

@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,7 @@ class ImporterTest {
     private final List<Integer> sent = new ArrayList<>();
     private long added;
     private int history = Anchor.ORIGINAL;
+    private boolean silent;
 
     static Stream<Reply.Failure> slowComparisons() {
         return Stream.of(Reply.Failure.ofTheArchive("slow"), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer"));
@@ -138,6 +141,30 @@ class ImporterTest {
         assertEquals(List.of(10), sent);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FROZEN", "FORBIDDEN", "UNAUTHENTICATED", "ID_CONFLICT"})
+    void aRefusalAfterAnUnknownOutcomeIsDefiniteOnlyIfEveryTryGetsIt(ErrorCode code) throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1),
+                events -> Reply.Failure.of(sent.size() == 1 ? ErrorCode.OUTCOME_UNKNOWN : code, "no"));
+        add(importer, 10, 1);
+        assertEquals(code == ErrorCode.ID_CONFLICT ? Importer.RefusedException.class : OutcomeUnknownException.class,
+                assertThrows(RuntimeException.class, importer::finish).getClass());
+    }
+
+    @Test
+    void aFlushKeepsToItsTimeWhileARefusalWaitsForAShard() throws InterruptedException {
+        Importer importer = importer(Duration.ofDays(1), events -> {
+            silent = true;
+            return Reply.Failure.of(ErrorCode.FROZEN, "frozen");
+        });
+        add(importer, 1, 1);
+        for (int turn = 0; turn < 3; turn++) {
+            assertFalse(importer.flush(Duration.ofMillis(200)));
+        }
+        silent = false;
+        assertThrows(Importer.RefusedException.class, importer::flush);
+    }
+
     private Importer importer(Duration patience, IntFunction<Reply> answer) {
         return over((request, onReply) -> {
             sent.add(((Request.Append) request).events().size());
@@ -151,7 +178,7 @@ class ImporterTest {
             if (!(request instanceof Request.Write write)) {
                 onReply.accept(request instanceof Request.Locate
                         ? new Reply.Located(new ShardRange(0, 1, 1))
-                        : new Reply.History(history));
+                        : silent ? DOWN : new Reply.History(history));
             } else if (write.guard().isNone() || write.guard().history() == history) {
                 writes.accept(request, onReply);
             } else {

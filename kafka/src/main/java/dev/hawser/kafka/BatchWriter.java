@@ -90,7 +90,8 @@ final class BatchWriter {
         return refusal.code().code() + " in the tenant '" + tenant + "': " + refusal.message()
                 + (refusal.code() == ErrorCode.ID_CONFLICT
                         ? ". If the topic was deleted and created again, add it to " + HawserSinkConnector.GENERATIONS
-                                + ", and reset its offsets"
+                                + ", and reset its offsets. If only the converters or transformations have changed, the record is"
+                                + " stored already: move the offsets past it"
                         : "");
     }
 

@@ -73,6 +73,8 @@ public final class HawserSinkTask extends SinkTask {
             if (e.code() == ErrorCode.LOST_IN_RESTORE) {
                 Objects.requireNonNull(clearance).withdraw();
                 writer = null;
+            } else if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                writer = null;
             } else if (!e.code().isPassing()) {
                 throw e;
             }

@@ -81,7 +81,7 @@ public final class ImportCommand extends HawserCommand {
             throw CliException.of(refusal.failure().code(),
                     inFile() + EventLines.explain(refusal) + "Put that right, and run the command again");
         } catch (OutcomeUnknownException stuck) {
-            throw CliException.unknown("nothing could be stored for " + timeout + " s: " + stuck.getMessage()
+            throw CliException.unknown("the import could not go on: " + stuck.getMessage()
                     + ". Run the command again, which skips what is stored");
         } catch (HawserException stopped) {
             throw CliException.of(stopped.code(), stopped.failure().message()
