@@ -154,10 +154,10 @@ paths:
         - $ref: '#/components/parameters/id'
       responses:
         '200':
-          description: A receipt, as formats.md defines it.
+          description: A receipt.
           content:
             application/json:
-              schema: {type: object, additionalProperties: true}
+              schema: {$ref: '#/components/schemas/Receipt'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams/{stream}/feed:
     get:
@@ -698,6 +698,25 @@ components:
         first_kept: {$ref: '#/components/schemas/Version'}
         token: {type: string}
         served_by: {type: integer}
+    Receipt:
+      type: object
+      required: [format, tenant, stream, version, time_ms, id, type, json, proof]
+      description: As formats.md defines it. It verifies only with exactly these names and values, and without the fields that it lacks.
+      properties:
+        format: {type: string}
+        tenant: {type: string}
+        stream: {type: string}
+        version: {$ref: '#/components/schemas/Version'}
+        time_ms: {type: integer, format: int64}
+        id: {type: string}
+        type: {type: string}
+        json: {type: boolean}
+        data_text: {type: string}
+        data_base64: {type: string}
+        metadata_text: {type: string}
+        metadata_base64: {type: string}
+        occurred_at: {type: string, description: 'Not a date-time, since a generator might write that in another way.'}
+        proof: {type: string}
     StreamList:
       type: object
       required: [streams, next]

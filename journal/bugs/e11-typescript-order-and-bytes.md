@@ -7,8 +7,9 @@
 - **Fix.** The client sends an unknown append again before the next of its stream. A name whose address timed out gets a second for each. A node looks for trouble every second.
   A printed line has the exact text beside the value, and an import refuses the two if they disagree. The others were mended where they were.
 - **Tests.** `outcomes.test.js`, `ImportAndListTest.aPrintedLineImportsWithItsLineBreaks` and `EventCommandsTest.aCommandThatCannotPrintNamesTheIdsThatItMade`.
-  The distant address and the node that is cut off have no test here yet.
-- **Still open.** `openapi.yaml` gives a receipt no fields. Giving it some changes the types that generators make, so `GeneratedClientsIT`'s services must change with it.
+  `FeedLeaseTest.aStreamTellsOfTroubleWithoutWaitingForItsHeartbeat` has the node that is cut off. The test of a distant address stands in for Node.js's own timer.
+- **Receipts.** `openapi.yaml` gave a receipt no fields, so a generated client could take its numbers for floating point. It has them now (`ManualTest`, `GeneratedClientsIT`).
+  A client that is generated anew gets a type for it, and with `typescript-fetch` must save `ReceiptToJSON(receipt)`.
 - **Cost.** The client keeps an unknown append's events until its stream's next append. An idle event stream wakes once a second.
 
 ## What a second tester broke

@@ -3,8 +3,11 @@ import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { readFileSync } from 'node:fs';
 import { request } from 'node:https';
+import { syncBuiltinESMExports } from 'node:module';
+import { Socket } from 'node:net';
 import { text } from 'node:stream/consumers';
 import { test } from 'node:test';
+import tls from 'node:tls';
 import { OutcomeUnknownError } from '@hawser/client';
 import { clientFor, ids, startCluster, until } from './support/cluster.js';
 import { standIn } from './support/stand-in.js';
@@ -333,4 +336,44 @@ test('an unknown append is not sent past the loss of those before it', async (t)
     });
     assert.equal(sent.join(' '), expected);
   }
+});
+
+test('a name whose addresses are too distant for Node.js to wait for gets more time', async (t) => {
+  const roundTripMs = 600;
+  const { connect } = tls;
+  const dial = t.mock.method(tls, 'connect', (options) => {
+    if (options.autoSelectFamilyAttemptTimeout > roundTripMs) return connect(options);
+    const attempts = ['ETIMEDOUT', 'ENETUNREACH'].map((code) => Object.assign(new Error(code), { code }));
+    return new Socket().destroy(new AggregateError(attempts));
+  });
+  syncBuiltinESMExports();
+  t.after(() => {
+    dial.mock.restore();
+    syncBuiltinESMExports();
+  });
+  const node = await standIn(t, cluster, 1, saves);
+  const client = await clientOf(t, [{ url: node.url.replace('127.0.0.1', 'localhost') }]);
+  assert.deepEqual(await client.tenant('t').append('s', EVENT), SAVED);
+});
+
+test('a follower leaves a node that says it cannot read a shard', async (t) => {
+  let cutOff;
+  const nodes = await Promise.all(
+    [0, 1].map((i) =>
+      standIn(t, cluster, 1, ({ url, reply, response }) => {
+        if (url.includes('limit')) return reply(200, { events: [], cursor: 'c0', more: false });
+        cutOff ??= i;
+        if (cutOff !== i) return response.write('id: c1\ndata: {"stream":"s","version":1,"id":"a","data":1}\n\n');
+        const remarks = setInterval(() => response.write(': retrying a shard\n\n'), 100);
+        response.once('close', () => clearInterval(remarks));
+      }),
+    ),
+  );
+  const troubles = [];
+  const feed = (await clientOf(t, nodes)).tenant('t').feed();
+  const signal = AbortSignal.timeout(60_000);
+  const batches = feed.follow({ signal, onTrouble: (error) => troubles.push(error.code) });
+  assert.deepEqual(ids((await batches.next()).value.events), ['a']);
+  assert.equal(troubles[0], 'unavailable');
+  await batches.return();
 });

@@ -1,7 +1,7 @@
 // Makes every call through OpenAPI Generator's typescript-fetch client. GeneratedClientsIT generates it, and runs this.
 import assert from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
-import { Configuration, DefaultApi, ProblemFromJSON } from './fetch/index.js';
+import { Configuration, DefaultApi, ProblemFromJSON, ReceiptToJSON } from './fetch/index.js';
 
 const as = (accessToken?: string) => new DefaultApi(new Configuration({ basePath: process.env.URL, accessToken }));
 const tenant = 'fetch';
@@ -22,7 +22,8 @@ async function main() {
   assert.deepEqual([events[0].data, events[0].metadata, events[1].dataBase64, next], [data, data, 'AP8=', null]);
   assert.equal((await api.importEvents({ body: JSON.stringify({ tenant, stream: 'z', id: 'é', data }) })).written, 1);
   assert.equal((await api.listStreams({ tenant, prefix: stream })).streams[0].name, stream);
-  writeFileSync(`${tenant}.receipt`, JSON.stringify(await api.receipt({ tenant, stream: 'z', id: 'é' })));
+  const receipt = await api.receipt({ tenant, stream: 'z', id: 'é' });
+  writeFileSync(`${tenant}.receipt`, JSON.stringify(ReceiptToJSON(receipt)));
 
   const { cursor } = await api.tenantFeed({ tenant });
   assert.equal((await api.streamFeed({ tenant, stream, type: ['Paid', 'Void'] })).events.length, 1);

@@ -20,10 +20,13 @@ import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class FeedLeaseTest {
@@ -93,6 +96,21 @@ class FeedLeaseTest {
         assertTrue(fetch(lease(), MIB));
         lease.send(request).join();
         assertEquals(List.of(500, 8), limits);
+    }
+
+    /** A client leaves a node that is cut off only once it is told. */
+    @Test
+    void aStreamTellsOfTroubleWithoutWaitingForItsHeartbeat() throws Exception {
+        FeedLease cutOff = new FeedLease(request -> CompletableFuture.completedFuture(request instanceof Request.Feed
+                ? Reply.Failure.of(ErrorCode.UNAVAILABLE, "cut off")
+                : new Reply.Located(new ShardRange(0, 1, 1))), reserve());
+        FeedScope scope = FeedScope.ofTenant("t");
+        try (Follower follower = new Feeds(cutOff, "key", "c", ForkJoinPool.commonPool()).follow(scope, null)) {
+            EventStream stream = new EventStream(follower, cutOff, scope, 1, 1, _ -> new CompletableFuture<>(),
+                    Duration.ofDays(1), Runnable::run);
+            assertEquals(": retrying a shard\n\n",
+                    StandardCharsets.UTF_8.decode(stream.next().get(1, TimeUnit.MINUTES).getFirst()).toString());
+        }
     }
 
     /** Over one shard, which holds one event. */

@@ -96,6 +96,23 @@ class ManualTest {
                 .forEach(code -> assertTrue(codes.contains('"' + code.code() + '"'), code.code()));
     }
 
+    /** Some generated clients read any other number as floating point, and so spoil a receipt when they save it. */
+    @Test
+    void theOpenApiFileGivesEachFieldOfAReceiptItsType() {
+        String key = cluster.tenant("proved", 1);
+        cluster.nodes.admin().append("proved", "s", List.of(Event.json("a", "", "1").withMetadata("{}")));
+        cluster.get(1, key, "/v1/tenants/proved/streams/s/receipt?id=a").json().properties().forEach(field -> {
+            JsonNode schema = resolved(resolved(operation("GET", "/v1/tenants/t/streams/s/receipt")
+                    .at("/responses/200/content/application~1json/schema")).path("properties").path(field.getKey()));
+            assertEquals(field.getValue().isNumber() ? "integer" : field.getValue().isBoolean() ? "boolean" : "string",
+                    schema.path("type").asText(), field.getKey());
+        });
+    }
+
+    private static JsonNode resolved(JsonNode schema) {
+        return schema.has("$ref") ? openApi.at(schema.get("$ref").asText().substring(1)) : schema;
+    }
+
     @Test
     void eachKindOfWorkIsTimed() {
         String key = cluster.tenant("timed", 1);
