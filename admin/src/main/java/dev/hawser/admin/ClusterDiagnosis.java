@@ -39,6 +39,7 @@ final class ClusterDiagnosis {
         outages();
         nodes();
         links();
+        cutOffFromDirectory();
         alarms();
         archive();
         placement();
@@ -139,6 +140,22 @@ final class ClusterDiagnosis {
                             + worst.getKey() + " cannot reach " + Names.nodes(worst.getValue()) + ".",
                             "Unless a node has just started, check the network between their peer ports.");
                 });
+    }
+
+    /** A partition between nodes that share no shard breaks no link that {@link #links} knows of. */
+    private void cutOffFromDirectory() {
+        ShardStatus directory = status.shard(Shards.DIRECTORY);
+        if (directory.serving()) {
+            about(reporting(report -> report.cutOffFromDirectory() && !directory.members().contains(report.node())),
+                    Level.WARNING,
+                    "Cut off from the directory, so that no order takes effect and nothing expires there: %s.",
+                    "Check the network between their peer ports and those of " + Names.nodes(directory.members())
+                            + ".");
+        }
+    }
+
+    private List<Integer> reporting(Predicate<NodeStatus> wanted) {
+        return status.reports().values().stream().filter(wanted).map(NodeStatus::node).sorted().toList();
     }
 
     private void alarms() {

@@ -54,6 +54,7 @@ class ClusterDiagnosisTest {
     private final Set<Integer> blocked = new HashSet<>();
     /** Running, and out of the reach of the other nodes. */
     private final Set<Integer> cutOff = new HashSet<>();
+    private final Set<Integer> withoutDirectory = new HashSet<>();
     private long copiedPerSecond;
     private long term = 1;
     private Topology topology = topology(5, 8);
@@ -94,7 +95,7 @@ class ClusterDiagnosisTest {
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
                     histories.getOrDefault(node.id(), NodeHistories.NONE), List.of(), KeptLogs.NONE,
-                    awaitingArchive.contains(node.id()) ? List.of(0) : List.of());
+                    awaitingArchive.contains(node.id()) ? List.of(0) : List.of(), withoutDirectory.contains(node.id()));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -112,6 +113,19 @@ class ClusterDiagnosisTest {
     void aHealthyClusterHasNoFindings() {
         assertEquals(List.of(), status().findings());
         assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void nodesThatAreCutOffFromADirectoryThatServesAreNamed() {
+        topology = topology(10, 1);
+        List<Integer> members = topology.placement(Shards.DIRECTORY).current();
+        int far = IntStream.rangeClosed(1, 10).filter(node -> !members.contains(node)).findFirst().orElseThrow();
+        withoutDirectory.add(far);
+        Predicate<Finding> namesIt = finding -> finding.level() == Finding.Level.WARNING
+                && finding.what().matches("Cut off from the directory.*: node " + far + "\\.");
+        assertTrue(status().findings().stream().anyMatch(namesIt), status().findings().toString());
+        down.addAll(members);
+        assertFalse(status().findings().stream().anyMatch(namesIt));
     }
 
     @Test

@@ -23,13 +23,14 @@ import java.util.List;
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer
  * @param formerReplicas what it still keeps of shards that have moved away
  * @param lossAccepted whether an operator has accepted the loss of its disk, and it has yet to catch up
+ * @param cutOffFromDirectory whether it has long had no way to the directory's leader
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean backfilling,
         boolean clientPortUnreachable, List<ReplicaReport> replicas,
         List<Rejected> rejected,
         List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond,
-        List<ReplicaReport> formerReplicas, boolean lossAccepted) {
+        List<ReplicaReport> formerReplicas, boolean lossAccepted, boolean cutOffFromDirectory) {
     /**
      * One replica, the directory's included.
      *

@@ -41,7 +41,7 @@ record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas f
                 failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
                 failureDetector.room(loop.self()), copyMeter.gainedPerSecond(),
-                former.all().stream().map(this::report).toList(), lossAccepted);
+                former.all().stream().map(this::report).toList(), lossAccepted, directoryReporter.isCutOff());
     }
 
     private ReplicaReport report(HostedShard shard) {

@@ -132,6 +132,14 @@ class DiskTroubleTest {
     }
 
     @Test
+    void norIsThatOfKeptHeads() {
+        node.disk.failNextSync();
+        assertThrows(IOException.class, () -> node.store.trims().keep(0, new ObjectId(1, 1), new byte[10]));
+        assertEquals(Store.Health.FAILED, node.store.health());
+        assertFalse(node.store.needsReopening());
+    }
+
+    @Test
     void aFillingDiskIsReportedWhileSmallRecordsStillFit() {
         node.disk.setCapacity(100_000);
         while (node.store.health() == Store.Health.OK) {

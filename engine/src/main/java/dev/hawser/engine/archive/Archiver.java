@@ -358,6 +358,9 @@ public final class Archiver {
         lanes.lags.run(shard.id, urgency(shard, backlog), meter, () -> isCurrent(shard, backlog), look -> {
             backlog.isLooking = false;
             if (look != null) {
+                if (!last.hasEvent() || last.through() != look.through()) {
+                    backlog.eventSeenAt = now;
+                }
                 backlog.look = look;
                 backlog.lookedAt = now;
                 takeTurn(shard.id);
@@ -392,7 +395,6 @@ public final class Archiver {
         }
         long since = Objects.requireNonNullElse(backlog.waitingSince, loop.now());
         backlog.waitingSince = since;
-        // The event's own time survives a change of leader, and this node's clock a leader whose time was wrong.
         return stale || !backlog.flushes.isEmpty() || backlog.look.size().bytes() >= volumeBytes()
                 || trimming.isPressed(shard)
                 || loop.now() - since >= HOUR_NANOS
@@ -404,8 +406,12 @@ public final class Archiver {
         return Math.min(Volume.FULL_BYTES, loop.settings.tailBytes() / 8);
     }
 
+    /** The event's own time survives a change of leader, and this node's clock a leader whose time was wrong. */
     private long waitingMillis(Unarchived backlog) {
-        return backlog.look.hasEvent() ? Math.max(1, loop.platform.wallMillis() - backlog.look.firstEventMillis()) : 0;
+        long seen = Math.max(1, TimeUnit.NANOSECONDS.toMillis(loop.now() - backlog.eventSeenAt));
+        return backlog.look.hasEvent()
+                ? Math.max(seen, loop.platform.wallMillis() - backlog.look.firstEventMillis())
+                : 0;
     }
 
     private static Hash baseOf(@Nullable ArchiveCertificate certificate) {

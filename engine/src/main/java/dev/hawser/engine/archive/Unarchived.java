@@ -61,6 +61,8 @@ final class Unarchived {
     Look look = Look.withNoEvent(-1, 0);
     /** When that look last covered all that was committed. */
     long lookedAt;
+    /** When this leader first saw the look's first event. */
+    long eventSeenAt;
     @Nullable
     Proposal proposal;
     /** The base of the newest certificate that has been read back from the store. */

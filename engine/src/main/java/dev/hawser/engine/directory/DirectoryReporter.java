@@ -6,6 +6,7 @@ import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.Overlay;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
@@ -22,6 +23,7 @@ public final class DirectoryReporter {
     private static final long REPEAT_ABSENCE_NANOS = 60_000_000_000L;
     /** These reports go on for as long as the spare is away, and each counts for twice this. */
     private static final long REPEAT_SPARE_NANOS = 300_000_000_000L;
+    private static final long CUT_OFF_NANOS = 10_000_000_000L;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -35,6 +37,7 @@ public final class DirectoryReporter {
     private List<Integer> spares = List.of();
     private long peersAt = -1;
     private long rankSeen;
+    private long directoryHeardAt;
     /** The newest key ordered for this node, and a directory version that includes the order. */
     private @Nullable IssuedKey offered;
     private long offeredBy;
@@ -46,6 +49,7 @@ public final class DirectoryReporter {
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.directoryWriter = directoryWriter;
+        directoryHeardAt = loop.now();
     }
 
     @Nullable
@@ -78,7 +82,17 @@ public final class DirectoryReporter {
         }
     }
 
+    /** Whether no chain of peers has led to the directory's leader for longer than an election takes. */
+    public boolean isCutOff() {
+        return !hearsDirectory() && loop.now() - directoryHeardAt > CUT_OFF_NANOS;
+    }
+
+    private boolean hearsDirectory() {
+        return failureDetector.directoryHops() < Heartbeat.UNREACHABLE_HOPS;
+    }
+
     public void eachSecond() {
+        directoryHeardAt = hearsDirectory() ? loop.now() : directoryHeardAt;
         reviewIssuedKey();
         long rank = flusher.signer().keyCertificate().rank();
         // The report retires the old key, so it waits for links and callers to change to the new one.

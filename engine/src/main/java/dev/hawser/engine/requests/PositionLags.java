@@ -38,7 +38,7 @@ public final class PositionLags {
     private static final byte[] POSITIONS = Limits.POSITION_PREFIX.getBytes(StandardCharsets.UTF_8);
 
     /** A tenant's position, and when the oldest event that it has not passed was appended */
-    public record Behind(String tenant, long unreadMillis) {}
+    public record Behind(String tenant, Id128 position, long unreadMillis) {}
 
     private record Save(Id128 position, Store.Head head) {}
 
@@ -86,8 +86,9 @@ public final class PositionLags {
             }
         }
         known = found;
-        return found.values().stream().filter(search -> search.unreadMillis != NOTHING_UNREAD)
-                .map(search -> new Behind(search.tenant, search.unreadMillis)).toList();
+        return found.entrySet().stream().filter(each -> each.getValue().unreadMillis != NOTHING_UNREAD)
+                .map(each -> new Behind(each.getValue().tenant, each.getKey().position, each.getValue().unreadMillis))
+                .toList();
     }
 
     private void survey(Tenant tenant, int shard, Map<Save, Search> found) {

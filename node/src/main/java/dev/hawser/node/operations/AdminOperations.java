@@ -228,7 +228,8 @@ public final class AdminOperations {
                 report.formerReplicas().stream().map(AdminOperations::replicaStatus).toList(), node.traffic().recent(),
                 histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()), archive.kept(),
                 report.replicas().stream().filter(NodeReport.ReplicaReport::awaitsArchive)
-                        .map(NodeReport.ReplicaReport::shard).toList());
+                        .map(NodeReport.ReplicaReport::shard).toList(),
+                report.cutOffFromDirectory());
     }
 
     private static NodeHistories histories(NodeReport report) {

@@ -4,7 +4,9 @@ import dev.hawser.admin.PositionLag;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.protocol.Urgency;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ public final class LagWatch implements AutoCloseable {
     private final Engine engine;
     private final PositionLags positions;
     private volatile List<PositionLag> worst = List.of();
+    /** An event has waited at least since it was first seen here, whatever time a fast clock gave it. */
+    private volatile Map<PositionLags.Behind, Long> firstSeen = Map.of();
     private volatile long dueAt = System.nanoTime();
     private volatile boolean closed;
     private @Nullable Thread surveyor;
@@ -29,7 +33,7 @@ public final class LagWatch implements AutoCloseable {
 
     public synchronized void tick() {
         if (!closed && (surveyor == null || !surveyor.isAlive()) && System.nanoTime() - dueAt >= 0) {
-            surveyor = Thread.ofPlatform().name("hawser-lag").daemon().start(this::survey);
+            surveyor = Thread.ofPlatform().name("hawser-lag").daemon().start(() -> survey(System.currentTimeMillis()));
         }
     }
 
@@ -39,12 +43,16 @@ public final class LagWatch implements AutoCloseable {
     }
 
     /** Surveys now, on this thread, under the budget. */
-    public void survey() {
+    public void survey(long nowMillis) {
         long began = System.nanoTime();
-        long now = System.currentTimeMillis();
         try (Slices slices = new Slices(engine, Urgency.UPKEEP, () -> !closed)) {
-            worst = PositionLag.worst(positions.survey(slices::mayGoOn).stream()
-                    .map(behind -> new PositionLag(behind.tenant(), (now - behind.unreadMillis()) / 1000)));
+            Map<PositionLags.Behind, Long> seen = new HashMap<>();
+            positions.survey(slices::mayGoOn)
+                    .forEach(behind -> seen.put(behind, firstSeen.getOrDefault(behind, began)));
+            firstSeen = seen;
+            worst = PositionLag.worst(seen.entrySet().stream().map(each -> new PositionLag(each.getKey().tenant(),
+                    Math.max((nowMillis - each.getKey().unreadMillis()) / 1000,
+                            TimeUnit.NANOSECONDS.toSeconds(began - each.getValue())))));
             long worked = System.nanoTime() - began - slices.waitedNanos();
             dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * worked);
         }

@@ -142,6 +142,20 @@ class ConsumersTest {
     }
 
     @Test
+    void anEventThatIsDatedInTheFutureHidesNoLag() {
+        HawserClient client = tenant("early", 1);
+        Positions positions = Feeds.of(client).positions("early");
+        positions.save("p", Feeds.of(client).end(FeedScope.ofTenant("early")));
+        client.append("early", "s", List.of(Events.json("", "1")));
+        LagWatch watch = new LagWatch(cluster.nodes.node(1).engine());
+        Await.until("it lags", () -> {
+            watch.survey(0);
+            return watch.worst(true).stream().anyMatch(lag -> lag.seconds() >= 1);
+        });
+        positions.delete("p");
+    }
+
+    @Test
     void theBudgetPaysForASurvey() {
         tenant("surveyed", 64);
         Engine engine = cluster.nodes.node(1).engine();
@@ -150,7 +164,7 @@ class ConsumersTest {
         long work = Duration.ofSeconds(1).toNanos();
         long paid = engine.counters().get(Counters.Kind.BACKGROUND_NANOS);
         for (long began = threads.getCurrentThreadCpuTime(); threads.getCurrentThreadCpuTime() - began < work;) {
-            watch.survey();
+            watch.survey(System.currentTimeMillis());
         }
         Await.until("it is charged", () -> engine.counters().get(Counters.Kind.BACKGROUND_NANOS) - paid > work / 2);
     }

@@ -377,6 +377,20 @@ class FailingStoreTest {
         });
     }
 
+    @Test
+    void anEventThatAFastClockDatedHidesNoLag() {
+        playArchived((s, archivist) -> {
+            archivist.flushAll();
+            Machine leader = s.leader(members(s));
+            leader.setClockError(60_000);
+            commit(s, s.newAppend());
+            leader.setClockError(0);
+            s.run(25 * SECOND);
+            long waited = report(s, leader).shards().getFirst().waitingMillis();
+            assertTrue(waited > 20_000 && waited < 30_000, waited + " ms");
+        });
+    }
+
     /** The sizes of a node's other entries say nothing of these. */
     @Test
     void theLagIsTheSizeOfTheEntriesThatWait() {

@@ -118,6 +118,9 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
         } catch (Disk.FullException e) {
             state.wantRoom();
             throw e;
+        } catch (IOException e) {
+            state.fail(e);
+            throw e;
         }
     }
 
