@@ -12,7 +12,6 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.header.ConnectHeaders;
 import org.apache.kafka.connect.header.Headers;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Makes a Kafka record of an event. Its key is the stream, so that a stream keeps its order in one partition. */
 final class EventMapper {
@@ -24,17 +23,15 @@ final class EventMapper {
     private static final String VERSION = "hawser.version";
 
     private final Template<StoredEvent> topic;
-    private final @Nullable TenantInTopic tenants;
 
-    EventMapper(String topic, boolean allTenants) {
-        tenants = allTenants ? TenantInTopic.of(topic) : null;
+    EventMapper(String topic) {
         this.topic = new Template<>(topic, EventMapper::field);
     }
 
     /** Throws {@link IllegalArgumentException} if no event would give a name that Kafka takes. */
     static void requireTopic(String text) {
         StoredEvent plainest = new StoredEvent("a", "a", 1, 1, 0, Event.json("a", "a", "1"));
-        if (!TOPIC.matcher(new EventMapper(text, false).topic.fill(plainest)).matches()) {
+        if (!TOPIC.matcher(new EventMapper(text).topic.fill(plainest)).matches()) {
             throw new IllegalArgumentException(
                     "a topic's name has 1 to 249 ASCII letters, digits, dots, underscores and hyphens");
         }
@@ -50,9 +47,6 @@ final class EventMapper {
     }
 
     SourceRecord map(StoredEvent stored, Map<String, String> offset) {
-        if (tenants != null) {
-            tenants.require(stored.tenant());
-        }
         Event event = stored.event();
         Headers headers = new ConnectHeaders().addString(TENANT, stored.tenant()).addString(STREAM, stored.stream())
                 .addString(VERSION, Long.toString(stored.version())).addString("hawser.id", event.id())

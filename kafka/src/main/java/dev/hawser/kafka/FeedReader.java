@@ -44,8 +44,7 @@ final class FeedReader implements AutoCloseable {
                 : String.valueOf(offset.get(CursorOffset.KEY));
         scope = new FeedScope(config.getString(Settings.TENANT), config.getString(Settings.STREAM))
                 .withTypes(config.getList(HawserSourceConnector.TYPES).toArray(String[]::new));
-        mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC),
-                config.getBoolean(HawserSourceConnector.ALL_TENANTS));
+        mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC));
         acceptLoss = config.getBoolean(HawserSourceConnector.ACCEPT_LOSS);
         client = Settings.connect(config);
         history = new CopiedHistory(client, scope.tenant(),

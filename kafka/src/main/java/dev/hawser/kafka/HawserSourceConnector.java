@@ -63,7 +63,12 @@ public final class HawserSourceConnector extends SourceConnector {
         if (all && settings.get(Settings.STREAM) != null) {
             return Settings.STREAM + " needs " + Settings.TENANT;
         }
-        return all ? TenantInTopic.problem(String.valueOf(settings.get(TOPIC))) : null;
+        return all && String.valueOf(settings.get(TOPIC)).contains("{type}")
+                ? "Take {type} out of " + TOPIC
+                        + ", with which any tenant could write to another's topic, or stop this connector"
+                        + " with a type that Kafka refuses. Use the header hawser.type, or one connector for each type, with "
+                        + TYPES
+                : null;
     }
 
     @Override

@@ -38,7 +38,7 @@ class SettingsIT extends Rig {
             sink   | errors.tolerance=all value.converter=LongConverter | Set errors.log.enable
             source | value.converter=StringConverter                  | Set value.converter
             source | value.converter                                  | Set value.converter
-            source | hawser.tenant hawser.all.tenants=true hawser.topic={tenant}{type} | two tenants
+            source | hawser.tenant hawser.all.tenants=true hawser.topic={tenant}-{type} | Take {type} out
             source | errors.tolerance=all                             | leaves out events
             source | producer.override.acks=1                         | loses events
             source | hawser.tenant                | Either set hawser.tenant

@@ -34,9 +34,10 @@ class SourceIT extends Rig {
         hawser.append("whole", "Zoë", "Viewed", "1");
         hawser.client.append("whole", "Zoë", List.of(Event.json("pay-1", "Paid", "1.10").withMetadata("{\"a\": 1}")));
         worker.put("whole", hawser.source("whole", "hawser.stream=Zoë", "hawser.types=Paid, Refunded",
+                "hawser.topic=whole-{type}",
                 "hawser.profile.file", "hawser.profile.text=" + Files.readString(Path.of(hawser.profile("whole")))));
 
-        ConsumerRecord<String, String> record = broker.read("whole-out", 1).getFirst();
+        ConsumerRecord<String, String> record = broker.read("whole-Paid", 1).getFirst();
         assertEquals(List.of("Zoë", "1.10"), List.of(record.key(), record.value()));
         assertEquals(
                 Map.of("hawser.tenant", "whole", "hawser.stream", "Zoë", "hawser.version", "2", "hawser.id", "pay-1",
@@ -77,28 +78,13 @@ class SourceIT extends Rig {
         hawser.append("north", "a", "Paid", "1");
         hawser.admin("credential", "create", "--all-tenants", "--read", "--out", hawser.profile("all"));
         worker.put("all",
-                hawser.source("all", "hawser.tenant", "hawser.all.tenants=true", "hawser.topic={tenant}.{type}",
+                hawser.source("all", "hawser.tenant", "hawser.all.tenants=true", "hawser.topic={tenant}.Paid",
                         "hawser.start.cursor=" + Feeds.of(hawser.client).end(FeedScope.ofAllTenants())));
         hawser.append("north", "a", "Paid", "2");
         hawser.createTenant("south", 1);
         hawser.append("south", "a", "Paid", "3");
         assertValues("north.Paid", "2");
         assertValues("south.Paid", "3");
-    }
-
-    @Test
-    void twoTenantsNeverShareATopicThatIsNamedForOne() throws Exception {
-        hawser.admin("credential", "create", "--all-tenants", "--read", "--out", hawser.profile("shared"));
-        String start = Feeds.of(hawser.client).end(FeedScope.ofAllTenants());
-        worker.put("shared", hawser.source("shared", "hawser.tenant", "hawser.all.tenants=true",
-                "hawser.topic={tenant}-{type}", "hawser.start.cursor=" + start));
-        hawser.createTenant("east", 1);
-        hawser.append("east", "a", "bank-Paid", "1");
-        assertValues("east-bank-Paid", "1");
-        hawser.createTenant("east-bank", 1);
-        hawser.append("east-bank", "a", "Paid", "2");
-        worker.awaitFailure("shared", "the tenant 'east-bank' could share a topic");
-        assertValues("east-bank-Paid", "1");
     }
 
     @Test
