@@ -652,6 +652,8 @@ components:
         type: {type: string, maxLength: 256}
         data: {description: Any JSON value. It comes back byte for byte.}
         data_base64: {type: string, contentEncoding: base64}
+        data_text: {type: string, description: 'The text of data, to keep the white space around it.'}
+        metadata_text: {type: string, description: 'The same for metadata.'}
         metadata:
           type: object
           additionalProperties: true

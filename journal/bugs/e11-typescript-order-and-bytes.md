@@ -24,3 +24,13 @@ A model tester of these fixes found both. Each test was seen to fail without its
 - **An exported event of about 1 MiB of indented JSON did not import,** since `data_text` doubled its line. Above 256 KiB the line has `data_spacing` instead, which is half the data's
   size (`ImportAndListTest.aPrintedLineImportsExactlyHoweverLargeOrPaddedItIs`). Longer lines would not have helped HTTPS, and compression would let a small body fill a node's heap.
   A space at either end of a value is kept too.
+
+## Later finds
+
+A model tester, whose part was the clients, found these. Each test was seen to fail without its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A rewritten `ca.pem` stranded a TypeScript client whose seed was down. | `Nodes.renew` forgot the nodes that it had found. They stay, unless all the seeds are new. | `trust.test.js` |
+| `dataJson` and `RawJson` lost the white space around a value. | The scanner passed over it, and a body cannot hold it. An append takes `data_text` as an import does, which a node of `66bfdd3c` refuses. | `calls.test.js` |
+| A node that had not heard of a new tenant gave 403 for its receipts and exports. | It now asks the cluster where the tenant is, and forbids only if that does. | `UnknownTenantTest` |

@@ -52,10 +52,16 @@ export function encodeEvent(event: NewEvent): string {
   const payload =
     data instanceof Uint8Array
       ? `"data_base64":"${Buffer.from(data.buffer, data.byteOffset, data.length).toString('base64')}"`
-      : `"data":${stringify("an event's data", data)}`;
-  const rest = metadata === undefined ? '' : `,"metadata":${stringify("an event's metadata", metadata)}`;
+      : jsonField('data', data);
+  const rest = metadata === undefined ? '' : `,${jsonField('metadata', metadata)}`;
   const time = occurredAt === undefined ? '' : `,"occurred_at":${stringify("an event's occurredAt", occurredAt)}`;
   return `{"id":${JSON.stringify(text("an event's id", id))},"type":${JSON.stringify(type)},${payload}${rest}${time}}`;
+}
+
+/** A node cannot tell the white space around a value from the body's own, so such a value also goes as text. */
+function jsonField(name: string, value: unknown): string {
+  const json = stringify(`an event's ${name}`, value);
+  return `"${name}":${json}${json === json.trim() ? '' : `,"${name}_text":${JSON.stringify(json)}`}`;
 }
 
 function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknown> {
@@ -101,10 +107,10 @@ export function decodeEvent<E extends EventShape>(json: Scanner, tenant = '', st
         event.occurredAtText = json.string();
         break;
       case 'data':
-        event.data = parse((event.dataJson = json.value()));
+        event.data = parse((event.dataJson = json.padded()));
         break;
       case 'metadata':
-        event.metadata = parse((event.metadataJson = json.value()));
+        event.metadata = parse((event.metadataJson = json.padded()));
         break;
       case 'data_base64':
         event.data = Buffer.from(json.string(), 'base64');

@@ -48,6 +48,14 @@ export class Scanner {
     throw new SyntaxError('the JSON ends too early');
   }
 
+  /** Consumes the value of the field whose name was consumed last, with the white space around it. */
+  padded(): string {
+    const start = this.#text.indexOf(':', this.#at) + 1;
+    this.value();
+    while (this.#text.charCodeAt(this.#at) <= SPACE) this.#at++;
+    return this.#text.slice(start, this.#at);
+  }
+
   #closingQuote(opening: number): number {
     for (let at = this.#text.indexOf('"', opening + 1); at >= 0; at = this.#text.indexOf('"', at + 1)) {
       let backslashes = 0;

@@ -400,3 +400,13 @@ test('removed events are never skipped in silence', async (t) => {
   assert.deepEqual(ids(await all(tenant.events('log', { skipExpired: true }))), ['new']);
   assert.deepEqual(await all(tenant.streams({ prefix: 'u' })), [{ name: 'user', version: 0, erased: true }]);
 });
+
+test('white space around a value is stored and read', async (t) => {
+  const shop = await open(t);
+  const [dataJson, metadataJson] = [' {"a": 1}\n', '{"b": 2} '];
+  await shop.append('padded', { id: 'a', data: new RawJson(dataJson), metadata: new RawJson(metadataJson) });
+  await shop.append('padded', { id: 'b', data: new RawJson('\t1 ') });
+  const { events } = await shop.read('padded');
+  assert.deepEqual([events[0].dataJson, events[0].metadataJson, events[1].dataJson], [dataJson, metadataJson, '\t1 ']);
+  assert.deepEqual(events[0].data, { a: 1 });
+});

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { connect } from '@hawser/client';
 import { clientFor, range, startCluster, until } from './support/cluster.js';
 import { standIn } from './support/stand-in.js';
@@ -90,4 +91,21 @@ test('a node that the cluster no longer lists is left, though the files still tr
   );
   nodes[2].frozen = true;
   await assert.rejects(head(client), { code: 'unavailable' });
+});
+
+test('changed roots leave a client the nodes that it has found', async (t) => {
+  const serves = (id) =>
+    standIn(t, cluster, id, ({ url, reply }) => {
+      const listed = [1, 2].map((each) => ({ id: each, http: nodes[each].url, state: 'active' }));
+      reply(200, url === '/v1/nodes' ? { nodes: listed, directory_version: 9 } : { events: [], head: id });
+    });
+  const nodes = { 1: await serves(1), 2: await serves(2) };
+  const roots = cluster.file('rewritten.pem');
+  copyFileSync(ca, roots);
+  const client = await clientFor(t, { ca: roots, key, nodes: [nodes[1].url] });
+  await until(async () => (await Promise.all(range(8).map(() => head(client)))).includes(2));
+  nodes[1].frozen = true;
+  writeFileSync(roots, `${readFileSync(ca, 'utf8')}\n`);
+  await sleep(5000);
+  assert.equal(await head(client), 2);
 });

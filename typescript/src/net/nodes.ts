@@ -93,13 +93,18 @@ export class Nodes implements Trust {
     }
   }
 
-  /** A certificate is checked only when its connection is made, so all are made again. */
+  /**
+   * A certificate is checked only when its connection is made, so all are made again. Seeds that are all new may be of
+   * another cluster. Otherwise the nodes that it has found stay, since the seeds may be down.
+   */
   renew(access: Access): void {
+    const isSame = access.seeds.some((seed) => this.#access.seeds.includes(seed) || this.#everListed.has(seed));
     this.#access = access;
     this.#list = undefined;
     this.#highestId = 0;
     const old = this.#nodes.splice(0);
     this.addSeeds();
+    for (const node of old) if (isSame && this.#everListed.has(node.origin)) this.#at(node.origin);
     for (const node of old) node.hangUp(new Error('the profile or the roots have changed'));
   }
 

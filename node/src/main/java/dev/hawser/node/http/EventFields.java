@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import dev.hawser.api.Event;
 import dev.hawser.api.Times;
 import dev.hawser.client.Events;
+import dev.hawser.client.text.JsonText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields of a new event, as they are read from its object. */
 final class EventFields {
-    static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata", "occurred_at");
+    static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata", "occurred_at",
+            "data_text", "data_spacing", "metadata_text");
     private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);
 
     @Nullable
@@ -23,6 +25,9 @@ final class EventFields {
     private byte @Nullable [] binary;
     private byte[] metadata = {};
     private @Nullable Instant occurredAt;
+    private @Nullable String dataText;
+    private @Nullable String dataSpacing;
+    private @Nullable String metadataText;
 
     /** Takes the value of one of {@link #NAMES}. */
     void read(String field, BodyReader body) throws IOException {
@@ -35,6 +40,9 @@ final class EventFields {
             case "data" -> json = body.rawValue();
             case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);
             case "occurred_at" -> occurredAt = body.isNull() ? null : time(body, field);
+            case "data_text" -> dataText = body.string(field);
+            case "data_spacing" -> dataSpacing = body.string(field);
+            case "metadata_text" -> metadataText = body.string(field);
             default -> binary = body.isNull() ? null : base64(body, body.string(field));
         }
     }
@@ -48,7 +56,35 @@ final class EventFields {
         if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
-        return new Event(id != null ? id : Events.newId(), type, data, binary == null, metadata, occurredAt);
+        return new Event(id != null ? id : Events.newId(), type,
+                dataSpacing == null ? exactly("data", data, dataText) : spaced(data, dataSpacing), binary == null,
+                exactly("metadata", metadata, metadataText), occurredAt);
+    }
+
+    /** A line cannot hold JSON's line breaks, nor a body the white space around a value, so such a value comes twice. An edit of only one of them is refused. */
+    private static byte[] exactly(String field, byte[] shown, @Nullable String text) {
+        if (text == null) {
+            return shown;
+        }
+        byte[] exact = text.getBytes(StandardCharsets.UTF_8);
+        if (!isSameJson(exact, shown)) {
+            throw Problem.badRequest(
+                    field + "_text differs from " + field + " in more than white space; remove it to store " + field);
+        }
+        return exact;
+    }
+
+    private static byte[] spaced(byte[] shown, String spacing) {
+        byte[] exact = Spacing.restore(shown, spacing);
+        if (exact == null || !isSameJson(exact, shown)) {
+            throw Problem.badRequest("data_spacing does not fit data; remove it to store data as it is given");
+        }
+        return exact;
+    }
+
+    private static boolean isSameJson(byte[] exact, byte[] shown) {
+        return JsonText.problem(exact) == null
+                && new Event("", "", exact, true).repeats(new Event("", "", shown, true));
     }
 
     private static Instant time(BodyReader body, String field) throws IOException {

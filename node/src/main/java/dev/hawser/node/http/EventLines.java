@@ -5,7 +5,6 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.client.Importer;
-import dev.hawser.client.text.JsonText;
 import dev.hawser.client.text.NotText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,9 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The lines of a file to import, for HTTP and the command. Parsing costs more than storing, so cores share it. */
 public final class EventLines {
-    private static final List<String> FIELDS = Stream
-            .of(List.of("tenant", "stream"), EventFields.NAMES, List.of("data_text", "data_spacing", "metadata_text"))
-            .flatMap(List::stream).toList();
+    private static final List<String> FIELDS = Stream.concat(Stream.of("tenant", "stream"), EventFields.NAMES.stream())
+            .toList();
     private static final int BATCH_BYTES = 64 << 10;
     /** Bounds how many short lines a batch has, since a bad one costs far more than its bytes. */
     private static final int LINE_OVERHEAD_BYTES = 256;
@@ -143,20 +141,18 @@ public final class EventLines {
     private Line read(long number, BodyReader body) throws IOException {
         String tenant = null;
         String stream = null;
-        String dataText = null;
-        String dataSpacing = null;
-        String metadataText = null;
         EventFields event = new EventFields();
         BodyReader.Fields fields = body.object("the line", known);
         for (String field = fields.next(); field != null; field = fields.next()) {
-            switch (ignored.contains(field) ? "" : field) {
+            switch (ignored.contains(field) || (field.equals("metadata_text") && ignored.contains("metadata"))
+                    ? ""
+                    : field) {
                 case "tenant" -> tenant = body.stringOrNumber(field);
                 case "stream" -> stream = body.stringOrNumber(field);
                 case "id" -> event.id = body.stringOrNumber(field);
-                case "type", "data", "data_base64", "metadata", "occurred_at" -> event.read(field, body);
-                case "data_text" -> dataText = body.string(field);
-                case "data_spacing" -> dataSpacing = body.string(field);
-                case "metadata_text" -> metadataText = body.string(field);
+                case "type", "data", "data_base64", "data_text", "data_spacing", "metadata", "metadata_text",
+                        "occurred_at" ->
+                    event.read(field, body);
                 default -> body.rawValue();
             }
         }
@@ -166,40 +162,10 @@ public final class EventLines {
         if (event.id == null) {
             throw Problem.badRequest("the line needs an id, by which a second run knows that it is stored");
         }
-        Event shown = event.toEvent(body);
-        byte[] data = dataSpacing == null ? exactly("data", shown.data(), dataText) : spaced(shown.data(), dataSpacing);
-        Event whole = new Event(shown.id(), shown.type(), data, shown.json(),
-                exactly("metadata", shown.metadata(), ignored.contains("metadata") ? null : metadataText),
-                shown.occurredAt());
+        Event whole = event.toEvent(body);
         return stream.startsWith(Limits.POSITION_PREFIX) && !whole.json()
                 ? new PositionSave(number)
                 : new Good(number, tenant, stream, whole);
-    }
-
-    /** A line cannot hold JSON's line breaks, so an export gives such a value twice. An edit of only one of them is refused. */
-    private static byte[] exactly(String field, byte[] shown, @Nullable String text) {
-        if (text == null) {
-            return shown;
-        }
-        byte[] exact = text.getBytes(StandardCharsets.UTF_8);
-        if (!isSameJson(exact, shown)) {
-            throw Problem.badRequest(
-                    field + "_text differs from " + field + " in more than white space; remove it to store " + field);
-        }
-        return exact;
-    }
-
-    private static byte[] spaced(byte[] shown, String spacing) {
-        byte[] exact = Spacing.restore(shown, spacing);
-        if (exact == null || !isSameJson(exact, shown)) {
-            throw Problem.badRequest("data_spacing does not fit data; remove it to store data as the line has it");
-        }
-        return exact;
-    }
-
-    private static boolean isSameJson(byte[] exact, byte[] shown) {
-        return JsonText.problem(exact) == null
-                && new Event("", "", exact, true).repeats(new Event("", "", shown, true));
     }
 
     /** Names the cause where the whole file is in another shape. */

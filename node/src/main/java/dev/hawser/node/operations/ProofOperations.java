@@ -8,6 +8,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
@@ -58,6 +59,10 @@ public final class ProofOperations {
     private static final long PAGE_NANOS = 300_000_000;
     /** JSON may spell a byte in six, and the text is copied twice on its way out. */
     private static final int RECEIPT_BYTES_PER_BYTE = 20;
+    private static final Reply NOT_READABLE = Reply.Failure.of(ErrorCode.FORBIDDEN,
+            "this credential may not read that tenant");
+    private static final Reply NOT_HEARD_OF = Reply.Failure.of(ErrorCode.BEHIND,
+            "this node has not yet heard of that tenant");
 
     private interface Operation {
         byte[] serve(ProofCalls caller, Tenant tenant, WireReader in) throws Exception;
@@ -92,8 +97,10 @@ public final class ProofOperations {
         WireReader in = new WireReader(call.body());
         String name = in.string();
         Tenant tenant = directory.tenant(name);
-        if (tenant == null || !credential.mayRead(name)) {
-            return Reply.Failure.of(ErrorCode.FORBIDDEN, "this credential may not read that tenant");
+        if (!credential.mayRead(name)) {
+            return NOT_READABLE;
+        } else if (tenant == null) {
+            return refusalOfUnknown(call.key(), name);
         }
         try {
             return new Reply.Result(operation.serve(new ProofCalls(client.withKey(call.key()), name), tenant, in));
@@ -101,6 +108,18 @@ public final class ProofOperations {
             return e.failure();
         } catch (DamagedException e) {
             return Reply.Failure.of(ErrorCode.UNAVAILABLE, e.getMessage() + "; ask another replica");
+        }
+    }
+
+    /** The tenant may be newer than this node's copy of the directory. Only a node that is current forbids a search for it. */
+    private Reply refusalOfUnknown(String key, String tenant) {
+        try {
+            client.withKey(key).locate(tenant);
+            return NOT_HEARD_OF;
+        } catch (HawserException refusal) {
+            return refusal.code() == ErrorCode.FORBIDDEN || refusal.code() == ErrorCode.BAD_REQUEST
+                    ? NOT_READABLE
+                    : refusal.failure();
         }
     }
 
@@ -201,7 +220,7 @@ public final class ProofOperations {
         WireReader in = new WireReader(body);
         Tenant tenant = directory.tenant(in.string());
         if (tenant == null) {
-            return Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that tenant");
+            return NOT_HEARD_OF;
         }
         WireWriter out = new WireWriter();
         engine.signer().seal(gatherer.attestation(tenant, bodies(tenant, in)).digest(directory.cluster())).write(out);
