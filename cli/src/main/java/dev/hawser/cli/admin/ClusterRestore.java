@@ -121,7 +121,7 @@ public final class ClusterRestore extends HawserCommand {
     private void requireRightKind(ArchivedDirectory archived, ArchiveLocation location, Profile admin) {
         List<Directory> real = Stream.concat(Stream.of(archived.directory()), EraChoice.later(archived))
                 .filter(era -> !isOfDrill(era)).toList();
-        if (drill && real.stream().map(Directory::archive).anyMatch(place -> isSamePlace(location, place))) {
+        if (drill && real.stream().map(Directory::archive).anyMatch(place -> mayBeSamePlace(location, place))) {
             throw CliException.failed("nothing was restored: " + location + " is where the real cluster keeps its"
                     + " archive, and a drill would write to it. Copy it to another folder or prefix, and pass that");
         } else if (!drill && isOfDrill(archived.directory())) {
@@ -135,11 +135,11 @@ public final class ClusterRestore extends HawserCommand {
         }
     }
 
-    /** A link or a second mount gives a folder another name. */
-    private static boolean isSamePlace(ArchiveLocation one, @Nullable ArchiveLocation other) {
+    /** A link or a second mount gives a folder another name, and a server has many. */
+    static boolean mayBeSamePlace(ArchiveLocation one, @Nullable ArchiveLocation other) {
         try {
-            return one.isSamePlaceAs(other) || (other != null && !one.isS3() && !other.isS3()
-                    && Files.isSameFile(Path.of(one.url()), Path.of(other.url())));
+            return other != null && (one.url().equals(other.url())
+                    || (!one.isS3() && !other.isS3() && Files.isSameFile(Path.of(one.url()), Path.of(other.url()))));
         } catch (IOException notOnThisMachine) {
             return false;
         }
