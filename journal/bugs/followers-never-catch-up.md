@@ -14,8 +14,8 @@
 - **Test.** `SlowLinkTest`, `SlowPagesTest`, `ImporterTest.fewAppendsAreUnderWayWhileEachIsSlow`, `ScanTest.aSlowPageIsFollowedByOneOnly` and `ReadAheadTest.guessesThatAreSlowStayFew`.
 - **Cost.** A reader reaches eight pages at once only after six. While a client's link is busy, a page at a silent node waits 3 s, one that a node sits on waits 5 s, and no
   token read of several events is hedged. A reader or an import whose calls take over 2 s for another reason, such as a slow archive, also has fewer under way.
-- **Open.** `Pager` still asks eight shards at once, so a page or a group's batch of large events needs a link that carries 8 MiB within the timeout: `read` of 20 kB events on 16 shards
-  passed at 10 Mbit/s, and exited 1 at 4. `SlowPagesTest` expects the failure. [Slow uploads](slow-upload-is-copied.md) and [exports](export-fills-a-slow-link.md) were mended later.
+- **Mended later.** `Pager` asked eight shards at once, so a page or a group's batch of large events needed a link that carries 8 MiB within the timeout. [A wave now follows the link](j72-page-asks-for-more-than-the-link-carries.md).
+  [Slow uploads](slow-upload-is-copied.md) and [exports](export-fills-a-slow-link.md) were mended too.
 - **Tried for that, and left out.** One `LinkWindow` under `ReadAhead`, with a queue for every page and guess of a `Feeds`. The `read` of 19 MB at 4 Mbit/s then passed, in 53 s. But time in the queue is outside
   every deadline: over two links of 2 Mbit/s the first event was printed after 26 s, against 11 s without the queue, and a call must end within its 10 s. By reading, two fetches from a shard that is down would also
   hold up every other reader of that `Feeds`. A fix must end the page at its deadline with what has come, and give the shards that it did not ask the next turn. That was not built.

@@ -29,6 +29,7 @@ final class ClientThreads implements Scheduler {
 
     private final BooleanSupplier onIoThread;
     private final BooleanSupplier linkBusy;
+    private final LinkWindow link = new LinkWindow();
     private final ScheduledThreadPoolExecutor worker = new ScheduledThreadPoolExecutor(1,
             task -> new OwnThread(task, "hawser-client-feeds"));
     private final ExecutorService callbacks = Executors
@@ -81,6 +82,11 @@ final class ClientThreads implements Scheduler {
     @Override
     public boolean isClosed() {
         return worker.isShutdown();
+    }
+
+    @Override
+    public LinkWindow link() {
+        return link;
     }
 
     @Override

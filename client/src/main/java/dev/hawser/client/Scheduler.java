@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The threads on which a feed does its work between requests. Tasks are short, and are never the application's. */
 public interface Scheduler extends Executor {
@@ -26,6 +27,11 @@ public interface Scheduler extends Executor {
     /** Whether the client has just been receiving without a break, so that a late answer may only be queueing. */
     default boolean isLinkBusy() {
         return false;
+    }
+
+    /** How many shards' pages the client's link carries at once. Null for a server, whose nodes are near. */
+    default @Nullable LinkWindow link() {
+        return null;
     }
 
     /** For a server, whose callbacks are its own and never block. */

@@ -6,6 +6,8 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.LinkWindow;
+import dev.hawser.client.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,8 +17,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +45,8 @@ final class Pager {
     private static final int PROBE_EVENTS = 128;
 
     private final FeedShards shards;
-    private final Executor executor;
+    private final Scheduler scheduler;
+    private final @Nullable LinkWindow link;
     private final Cursor start;
     private final Cursor reached;
     /** The slots whose turn it is. */
@@ -67,18 +70,18 @@ final class Pager {
     private int gaps;
     private long bytes;
 
-    Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
-        this(shards, start, limit, executor, slot -> true, new Yield(), 0, 1);
+    Pager(FeedShards shards, Cursor start, int limit, Scheduler scheduler) {
+        this(shards, start, limit, scheduler, slot -> true, new Yield(), 0, 1);
     }
 
     /** For a worker, which reads only some of the feed's slots, at least one. A page of several batches keeps all of its last wave. */
-    Pager(FeedShards shards, Cursor start, int limit, int batches, Executor executor, IntPredicate reads,
+    Pager(FeedShards shards, Cursor start, int limit, int batches, Scheduler scheduler, IntPredicate reads,
             Yield recent) {
-        this(shards, start, limit * batches, executor, reads, recent,
+        this(shards, start, limit * batches, scheduler, reads, recent,
                 Math.min((shards.width() - 1) / FeedShards.WINDOW, AMPLE_PAGES), batches);
     }
 
-    private Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads, Yield recent,
+    private Pager(FeedShards shards, Cursor start, int limit, Scheduler scheduler, IntPredicate reads, Yield recent,
             int morePages, int batches) {
         exact = batches == 1;
         this.recent = recent;
@@ -88,7 +91,8 @@ final class Pager {
         this.start = start;
         this.reached = start.copy();
         this.limit = limit;
-        this.executor = executor;
+        this.scheduler = scheduler;
+        link = scheduler.link();
         turnIsOver = start.pagesInTurn() >= Math.max(shards.width() / SHARDS_A_PAGE, morePages) / batches;
         IntStream.range(0, shards.width()).map(i -> (start.turn() + i) % shards.width()).filter(reads)
                 .forEach(waiting::add);
@@ -101,7 +105,8 @@ final class Pager {
                 && limit >= PROBE_EVENTS) {
             int wave = beginTurns(Math.min(enough, firstWave ? MOST_PROBES : probes));
             probes = Math.min(4 * Math.max(wave, FEWEST_PROBES), MOST_PROBES);
-            return ask(wave, PROBE_EVENTS, WAVE_BYTES / wave);
+            return ask(wave, PROBE_EVENTS,
+                    (int) Math.max(1, (link == null ? WAVE_BYTES : link.scale(WAVE_BYTES)) / wave));
         }
         if (current.isEmpty() && !firstWave && waiting.size() > FeedShards.WINDOW) {
             int wave = beginTurns(probes);
@@ -138,23 +143,31 @@ final class Pager {
 
     private CompletableFuture<FeedBatch> ask(int wave, int share, int mostBytes) {
         List<Integer> slots = current.stream().limit(wave).toList();
-        return CompletableFuture
-                .allOf(IntStream.range(0, slots.size())
-                        .mapToObj(rank -> shards.fetch(reached.place(slots.get(rank)), share, 0, mostBytes)
-                                .thenAccept(reply -> arrive(rank, reply)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenComposeAsync(done -> {
-                    FeedBatch page = absorb(share > 0 && mostBytes == 0);
-                    return page == null ? fill() : CompletableFuture.completedFuture(page);
-                }, executor);
+        boolean fetches = share > 0 && mostBytes == 0;
+        IntFunction<CompletableFuture<Boolean>> fetch = rank -> shards
+                .fetch(reached.place(slots.get(rank)), share, 0, mostBytes).thenApply(reply -> arrive(rank, reply));
+        CompletableFuture<Void> asked = fetches && link != null
+                ? new Wave(scheduler, link, wave, fetch, this::isLate).start()
+                : CompletableFuture
+                        .allOf(IntStream.range(0, wave).mapToObj(fetch).toArray(CompletableFuture<?>[]::new));
+        return asked.thenComposeAsync(done -> {
+            FeedBatch page = absorb(fetches);
+            return page == null ? fill() : CompletableFuture.completedFuture(page);
+        }, scheduler);
     }
 
-    private synchronized void arrive(int rank, Fetched reply) {
+    private boolean isLate() {
+        return System.nanoTime() - began >= LONGEST_NANOS;
+    }
+
+    /** Returns whether it is a page. */
+    private synchronized boolean arrive(int rank, Fetched reply) {
         if (abandoned) {
             release(reply);
         } else {
             arrived.put(rank, reply);
         }
+        return reply instanceof Slice;
     }
 
     /** Null if the page needs another wave. */
@@ -195,7 +208,7 @@ final class Pager {
         if (current.isEmpty() && waiting.isEmpty()) {
             return new FeedBatch(start, slices, false);
         }
-        if (trouble == null && !full() && System.nanoTime() - began < LONGEST_NANOS) {
+        if (trouble == null && !full() && !isLate()) {
             return null;
         }
         // A busy shard that a probe has only begun on would otherwise wait a whole round for the rest.

@@ -9,7 +9,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
-import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,12 +102,32 @@ class SlowPagesTest {
     }
 
     @Test
-    void aPageOfManyShardsAsksForMoreThanTheLinkCarries() {
-        CompletableFuture<FeedBatch> page = feeds.pageAsync(ACME, null, 1000);
+    void aPageOfManyShardsAsksForNoMoreThanTheLinkCarries() {
+        BusyLink link = new BusyLink();
+        CompletableFuture<FeedBatch> page = new Feeds(overTheLink(shards), "key", "c", link).pageAsync(ACME,
+                null, 1000);
         while (!page.isDone()) {
-            carry();
+            runTasks();
+            List<Fetch> fetches = List.copyOf(onTheLink);
+            onTheLink.clear();
+            assertTrue(fetches.size() <= CARRIED, fetches.size() + " pages at once");
+            fetches.forEach(fetch -> fetch.reply.complete(shards.send(fetch.request).join()));
+            // The test takes no time, and each of these pages would take seconds.
+            fetches.forEach(fetch -> link.window.ended(System.nanoTime() - TimeUnit.SECONDS.toNanos(3), true));
         }
-        KnownBug.shows("the link is full", () -> assertDoesNotThrow(page::join));
+        assertEquals(16, page.join().events().size());
+    }
+
+    @Test
+    void silentShardsDoNotKeepAPageFromAskingTheOthers() {
+        BusyLink link = new BusyLink();
+        CompletableFuture<FeedBatch> unused = new Feeds(overTheLink(shards), "key", "c", link).pageAsync(ACME, null,
+                1000);
+        IntStream.range(0, 3).forEach(round -> link.passTime());
+        assertEquals(2, onTheLink.size());
+        link.busy = false;
+        link.passTime();
+        assertEquals(FeedShards.WINDOW, onTheLink.size());
     }
 
     @Test
@@ -135,6 +154,7 @@ class SlowPagesTest {
     /** Its timers all fire when the test says so. */
     private final class BusyLink implements Scheduler {
         private CompletableFuture<Void> later = new CompletableFuture<>();
+        final LinkWindow window = new LinkWindow();
         boolean busy = true;
 
         void passTime() {
@@ -165,6 +185,11 @@ class SlowPagesTest {
         @Override
         public boolean isClosed() {
             return false;
+        }
+
+        @Override
+        public LinkWindow link() {
+            return window;
         }
 
         @Override
