@@ -12,7 +12,8 @@
 | After | 111 ms | 603 ms | 77 ms |
 
 - **At its full rate** the neighbour's calls still fail beside `unread` on those cores, and in one run with the fix also beside `http-pages`. There they also time out while it warms up with no hog, so that run cannot tell unfairness from a lack of cores.
-- **Still open.** Idle connections that wake together each get one read in that round. To defer those, the node would have to hold their bytes, which no pool counts. And each host has a slice of its own until it shows a key, so a tenant with eight hosts has nine.
+- **Still open.** Each host has a slice of its own until it shows a key, so a tenant with eight hosts has nine.
   One slice for all strangers was not tried: clients' lease questions show no key, and would share it.
-- **Tests.** `LoopShareTest.aCallerThatIsBehindGetsNoReadOutOfTurnByConnectingAgain`. `WakingConnectionsTest` is expected to fail.
+- **Mended later.** [Idle connections that wake together](j73-idle-connections-wake-together.md).
+- **Test.** `LoopShareTest.aCallerThatIsBehindGetsNoReadOutOfTurnByConnectingAgain`.
 - **Cost.** One lookup for each new connection.

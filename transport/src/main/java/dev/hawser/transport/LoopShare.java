@@ -2,6 +2,7 @@ package dev.hawser.transport;
 
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.RoundRobin;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one network thread among callers. Netty serves every ready socket and every queued task in order, so a caller
@@ -27,6 +29,10 @@ import java.util.concurrent.TimeUnit;
 public final class LoopShare {
     private static final long LEAST_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MOST_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    /** Connections that wake together are all read in one round. Past so many slices, what was read waits for its caller's turn. */
+    private static final int SLICES_A_ROUND = 4;
+    /** No pool counts what waits so. Past this, a read is served at once. */
+    private static final long MOST_HELD_BYTES = 8 << 20;
     private static final FastThreadLocal<LoopShare> OF_THREAD = new FastThreadLocal<>();
 
     /** One caller's reading. It exists while the caller reads in every round, or has connections parked. */
@@ -38,11 +44,14 @@ public final class LoopShare {
         long perSlice = 1;
     }
 
+    private record Held(ChannelHandlerContext context, ByteBuf bytes) {}
+
     private final EventLoop loop;
     private final Map<Object, Reader> readers = new HashMap<>();
     private final RoundRobin<Runnable> writes = new RoundRobin<>();
     private final Runnable endRound = this::endRound;
     private boolean writing;
+    private long heldBytes;
     private long sliceNanos = LEAST_SLICE_NANOS;
     private long roundBegan;
     /** The part of this round that callers' reads and large writes have taken. */
@@ -104,7 +113,7 @@ public final class LoopShare {
             // Unlike a plain task, this runs only after the loop has looked at its sockets again.
             loop.schedule(endRound, 0, TimeUnit.NANOSECONDS);
         }
-        resumed.forEach(valve -> valve.park(false));
+        resumed.forEach(Valve::resume);
     }
 
     private void queueWrite(Payer payer, Runnable task) {
@@ -149,6 +158,8 @@ public final class LoopShare {
         private Object caller;
         private boolean wanted = true;
         private boolean parked;
+        /** Read, and not yet served. The connection is parked meanwhile. */
+        private @Nullable Held held;
 
         private Valve(Channel channel, Object caller) {
             this.channel = channel;
@@ -173,6 +184,46 @@ public final class LoopShare {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
+            Reader reader = readers.get(caller);
+            if (held == null && reader != null && reader.spentNanos > SLICES_A_ROUND * sliceNanos
+                    && bytes instanceof ByteBuf buffer && heldBytes + buffer.capacity() <= MOST_HELD_BYTES) {
+                held = new Held(context, buffer);
+                heldBytes += buffer.capacity();
+                parkIfBehind(reader);
+            } else {
+                serveHeld();
+                serve(context, bytes);
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            serveHeld();
+            context.fireUserEventTriggered(event);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            serveHeld();
+            context.fireChannelInactive();
+        }
+
+        private void resume() {
+            park(false);
+            serveHeld();
+        }
+
+        private void serveHeld() {
+            Held due = held;
+            if (due != null) {
+                held = null;
+                heldBytes -= due.bytes.capacity();
+                serve(due.context, due.bytes);
+                due.context.fireChannelReadComplete();
+            }
+        }
+
+        private void serve(ChannelHandlerContext context, Object bytes) {
             long began = loop.ticker().nanoTime();
             context.fireChannelRead(bytes);
             long spent = loop.ticker().nanoTime() - began;
@@ -202,7 +253,7 @@ public final class LoopShare {
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            park(false);
+            resume();
         }
 
         private void park(boolean now) {
