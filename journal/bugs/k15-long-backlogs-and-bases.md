@@ -13,3 +13,8 @@ While a member was away, each of the others gathered a checkpoint every 64 entri
 
 It was not kept. The stall returned when the last holder of the backlog restarted, or when a signer's key was rotated, and both are ordinary during a long absence. The checkpoints also take memory that grows with the absence, on every member.
 Storing them would mend only the restart. So the fix is still a tail on disk, whose cut points and summaries `RaftLog`, the store and its snapshots all keep in memory today.
+
+## Several backlogs that each fit (fixed)
+
+Eight backlogs of three fifths of a ration each stalled too. Shards that had their turns first used the whole ration, and the lowest could overdraw it by only a half. It may now overdraw it
+by a whole one, within the same three rations for all senders. `LongTailsTest.soDoBacklogsThatEachTakeMostOfARation` stalled before. The cost: a sender that abuses its ration can take two of the three.

@@ -104,7 +104,7 @@ public final class TailBudget {
     private boolean mayOverdraw(Replica replica, Account account) {
         long waited = replica.host.now() - Objects.requireNonNull(account.waiters.get(replica.shard)).since;
         return account.waiters.size() > 1 && waited >= replica.host.timing().patience()
-                && account.used < ration * 3 / 2 && used < RATIONS * ration;
+                && account.used < 2 * ration && used < RATIONS * ration;
     }
 
     /**

@@ -116,27 +116,34 @@ class LongTailsTest {
     @ParameterizedTest
     @ValueSource(ints = {10_000, 17_000})
     void backlogsThatCannotBeProvedAndDoNotFitTogetherGoInTurn(int bytes) {
-        int shards = 24;
-        Stage.play(1, Shape.plain(5, 5, shards), s -> {
-            Map<String, String> keys = new TreeMap<>();
-            IntStream.range(0, shards).mapToObj(n -> "t" + n)
-                    .forEach(tenant -> s.operator.createTenant(tenant, 1, key -> keys.put(tenant, key)));
-            s.until("the tenants exist", () -> keys.size() == shards);
-            s.settle();
-            s.isolate(s.b, s.c);
-            s.run(3 * SECOND);
-            // In rounds, since shards are copied in the order of their entries' times.
-            for (int round = 0; round < 3; round++) {
-                keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, bytes));
-            }
-            s.d.kill();
-            s.e.kill();
-            s.run(3 * SECOND);
-            s.network.heal();
-            s.until("every shard takes appends", () -> IntStream.range(0, shards)
-                    .allMatch(shard -> Stream.of(s.a, s.b, s.c)
-                            .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
-        });
+        Stage.play(1, Shape.plain(5, 5, 24), s -> needBacklogs(s, 24, 3, bytes));
+    }
+
+    /** Each is three fifths of a ration. */
+    @Test
+    void soDoBacklogsThatEachTakeMostOfARation() {
+        Stage.play(1, Shape.plain(5, 5, 8), s -> needBacklogs(s, 8, 12, 17_000));
+    }
+
+    private static void needBacklogs(Stage s, int shards, int rounds, int bytes) {
+        Map<String, String> keys = new TreeMap<>();
+        IntStream.range(0, shards).mapToObj(n -> "t" + n)
+                .forEach(tenant -> s.operator.createTenant(tenant, 1, key -> keys.put(tenant, key)));
+        s.until("the tenants exist", () -> keys.size() == shards);
+        s.settle();
+        s.isolate(s.b, s.c);
+        s.run(3 * SECOND);
+        // In rounds, since shards are copied in the order of their entries' times.
+        for (int round = 0; round < rounds; round++) {
+            keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, bytes));
+        }
+        s.d.kill();
+        s.e.kill();
+        s.run(3 * SECOND);
+        s.network.heal();
+        s.until("every shard takes appends", () -> IntStream.range(0, shards)
+                .allMatch(shard -> Stream.of(s.a, s.b, s.c)
+                        .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
     }
 
     /** One such backlog is larger than the whole ration. */
