@@ -85,7 +85,7 @@ With two of five members down, a leader that was held to 5 Mbit/s still cost 6 t
 
 It has no appends to be slow with. Where all nodes lead, their entries block its links, which are then closed. With a preferred zone most peers send it only acks,
 and 15 and 29% of appends failed. A follower now sends one large message to a busy leader that goes quiet: none failed, and the stall was 2.8 s. A leader that was idle
-when the fault began is still not found. Padding every probe of the client port would find it, but needs a new kind of request.
+when the fault began is [found by a probe in turn](bugs/j63-idle-leader-behind-a-wrong-mtu.md).
 
 ## Balancing by idle time
 

@@ -114,6 +114,12 @@ public final class DelayMeter {
         return rates.values().stream().mapToDouble(rate -> rate.bytes).max().orElse(0) - (own == null ? 0 : own.bytes);
     }
 
+    /** Whether this node's own entries try its links, which may have no room for more. */
+    boolean sendsEntries() {
+        Rate own = rates.get(loop.self());
+        return own != null && own.bytes > BUSY_BYTES / 10;
+    }
+
     /** The other leaders that were busy, and since the last call have come to send less than a quarter as much. */
     List<Integer> takeQuietened() {
         List<Integer> leaders = new ArrayList<>();

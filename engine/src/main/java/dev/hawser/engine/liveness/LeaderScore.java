@@ -4,6 +4,7 @@ import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class LeaderScore {
     private long lasting;
     private long delay;
     private String cause = "";
+    private long nextProbeAt;
+    /** The leader whose turn it last was to be probed. */
+    private int probed;
 
     LeaderScore(Loop loop, Flusher flusher, FailureDetector view, Partners partners) {
         this.loop = loop;
@@ -51,6 +55,7 @@ public final class LeaderScore {
         order = new LeaderOrder(loop, view);
         meter = new DelayMeter(loop, flusher);
         harmless = Math.max(loop.timeouts.failure() / 60, 8 * 1000 * loop.settings.maxLingerMicros());
+        nextProbeAt = loop.now() + probeRound();
         rest = new Backoff(loop.timeouts.shortestBackoff(), loop.now());
     }
 
@@ -91,11 +96,32 @@ public final class LeaderScore {
      * message then blocks its link, which is closed as dead, and its shards elect other leaders.
      */
     private void probeQuietLeaders() {
-        for (int leader : meter.takeQuietened()) {
-            if (meter.countsCommits()) {
-                flusher.send(leader, new Message.Trial(loop.now(), new byte[LARGE_PACKET_BYTES]));
-            }
+        if (meter.countsCommits()) {
+            meter.takeQuietened().forEach(this::probe);
+            probeNextLeader();
         }
+    }
+
+    /** One that was idle when the fault began never goes quiet, so a node that sends little itself also tries each leader in turn. */
+    private void probeNextLeader() {
+        if (loop.now() - nextProbeAt < 0 || meter.sendsEntries() || isSlow()) {
+            return;
+        }
+        List<Integer> leaders = view.peers(heartbeat -> !heartbeat.led().isEmpty()).stream().filter(partners::has)
+                .sorted().toList();
+        nextProbeAt = loop.now() + Math.max(loop.timeouts.retry(), probeRound() / Math.max(1, leaders.size()));
+        if (!leaders.isEmpty()) {
+            probed = leaders.stream().filter(node -> node > probed).findFirst().orElse(leaders.getFirst());
+            probe(probed);
+        }
+    }
+
+    private long probeRound() {
+        return 16 * loop.timeouts.failure();
+    }
+
+    private void probe(int leader) {
+        flusher.send(leader, new Message.Trial(loop.now(), new byte[LARGE_PACKET_BYTES]));
     }
 
     private void judge(DelayMeter.Sample sample, long rival) {

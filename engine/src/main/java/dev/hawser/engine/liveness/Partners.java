@@ -53,6 +53,10 @@ final class Partners {
         voters = sets.stream().flatMap(set -> set.others.stream()).distinct().sorted().toList();
     }
 
+    boolean has(int node) {
+        return all.contains(node);
+    }
+
     long countReached() {
         return all.stream().filter(view::reachable).count();
     }

@@ -98,19 +98,32 @@ class PreferredZonesTest {
     }
 
     /** As with a wrong MTU: appends no longer reach it, and a link to it works until it is given a large message. */
+    private static void dropLargePacketsTo(Stage s, Machine machine) {
+        s.dam((from, to, message) -> {
+            boolean large = to == machine.node && s.forger.frame(message).length > 1400;
+            if (large) {
+                s.network.partition(List.of(from.machine), List.of(machine));
+            }
+            return large;
+        });
+    }
+
+    @Test
+    void anIdleLeaderThatGetsNoLargePacketIsReplacedToo() {
+        Stage.play(s -> {
+            s.run(20 * SECOND);
+            dropLargePacketsTo(s, s.a);
+            s.within(15 * SECOND, "another leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+        });
+    }
+
     @Test
     void aLeaderThatGetsNoLargePacketIsReplacedThoughItsPeersSendItOnlyAcks() {
         WideLoad.play(SHAPE, (s, load) -> {
             prefer(s, s.d);
             load.run(4);
             assertEquals(SHARDS, load.led(s.d));
-            s.dam((from, to, message) -> {
-                boolean large = to == s.d.node && s.forger.frame(message).length > 1400;
-                if (large) {
-                    s.network.partition(List.of(from.machine), List.of(s.d));
-                }
-                return large;
-            });
+            dropLargePacketsTo(s, s.d);
             s.within(3 * SECOND, "others lead", () -> s.allBut(s.d).stream().mapToLong(load::led).sum() == SHARDS);
         });
     }
