@@ -5,6 +5,7 @@
 - **Cause.** `Pager` asked eight shards at once. Their pages shared the link, and all missed their deadline.
 - **Fix.** A wave keeps its eight shards and their shares, but `Wave` asks for only as many at once as the client's `LinkWindow` allows. Those that have not been asked
   when the page's 5 s are over keep their turn for the next page. If the link is idle for 700 ms, the shards are silent and not slow, and the rest are asked.
+  A page that took over 1 s on a busy link starts no reading ahead.
 - **Rejected.** Smaller waves. A wave of one shard that is down would fail every page, and its neighbours would never be read.
 - **Tests.** `SlowPagesTest.aPageOfManyShardsAsksForNoMoreThanTheLinkCarries`, which replaces the expected failure, and `silentShardsDoNotKeepAPageFromAskingTheOthers`. Both failed before.
 - **Cost.** A new client's first page of eight shards takes three round trips, not one. Pages that a node makes for HTTPS callers are as before.

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 public final class LinkWindow {
     public static final int MOST = 8;
     private static final int FIRST = 2;
-    private static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    public static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private int allowed = FIRST;

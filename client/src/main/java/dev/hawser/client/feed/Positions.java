@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
@@ -13,12 +14,16 @@ import dev.hawser.client.VersionConflictException;
 import dev.hawser.protocol.group.Roster;
 import dev.hawser.protocol.group.SaveId;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Positions {
     public static final int NAME_BYTES = Limits.NAME_BYTES - Limits.POSITION_PREFIX.length();
+    private static final long LONGEST_LIST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /**
      * What a name holds.
@@ -127,13 +133,28 @@ public final class Positions {
         return chain.read(stream(name), version);
     }
 
-    /** Up to {@code limit} positions whose names follow {@code after}. Deleted ones leave a page short. */
+    /** Up to {@code limit} positions whose names follow {@code after}. Deleted ones leave a page short, and so does counting their lags for 3 s. */
     public Page list(@Nullable String after, int limit) {
+        long began = System.nanoTime();
+        return list(after, limit, () -> System.nanoTime() - began > LONGEST_LIST_NANOS);
+    }
+
+    Page list(@Nullable String after, int limit, BooleanSupplier isLate) {
         scheduler.requireMayBlock();
         StreamList streams = Feeds.await(StreamList.fetch(sender::send, key, tenant, Limits.POSITION_PREFIX,
                 after == null ? null : stream(after), limit));
-        return new Page(streams.streams().stream().map(head -> status(nameOf(head.name()))).filter(Objects::nonNull)
-                .toList(), streams.next() == null ? null : nameOf(streams.next()));
+        List<Status> found = new ArrayList<>();
+        for (Iterator<StreamHead> heads = streams.streams().iterator(); heads.hasNext();) {
+            String name = nameOf(heads.next().name());
+            Status status = status(name);
+            if (status != null) {
+                found.add(status);
+            }
+            if (heads.hasNext() && isLate.getAsBoolean()) {
+                return new Page(List.copyOf(found), name);
+            }
+        }
+        return new Page(List.copyOf(found), streams.next() == null ? null : nameOf(streams.next()));
     }
 
     /** Null if there is no such position. */

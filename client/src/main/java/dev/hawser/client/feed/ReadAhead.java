@@ -6,6 +6,7 @@ import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
 import java.util.HashMap;
 import java.util.List;
@@ -96,17 +97,23 @@ public final class ReadAhead {
             Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.filter(), feed.shard());
             // No replica has compared a guess with what this reader saw, so the page itself must show it. Only a node can
             // judge a place that has no fingerprint, since that is lost if it is past a restore's cut.
+            long askedAt = System.nanoTime();
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
                     && feed.seen().fingerprint() != Anchor.UNKNOWN
                     && feed.seen().equals(held.anchorAt(feed.seen().index()))
                             ? give.apply(feed, held)
                             : sender.send(feed).thenApply(reply -> {
-                                if (reply instanceof Reply.FeedPage page) {
+                                if (reply instanceof Reply.FeedPage page && !isLinkFull(askedAt)) {
                                     fetched(shard, feed.after(), feed.limit(), page);
                                 }
                                 return reply;
                             }));
         };
+    }
+
+    /** A guess for each of many shards would then keep the pages that are wanted from their deadlines. */
+    private boolean isLinkFull(long askedAt) {
+        return scheduler.isLinkBusy() && System.nanoTime() - askedAt > LinkWindow.QUICK_NANOS;
     }
 
     /** The events after a position if they were guessed. If not, fetch them and call {@link #fetched}. */
