@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.removals.Approvals;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Takes requests to erase a stream through its shard's leader, one at a time for each stream. On the loop. */
 final class Erasures {
     private static final int MOST_PER_TENANT = 32;
+    /** What one counts for in its tenant's quota. With its approvals, its entry is about so large. */
+    private static final int QUOTA_BYTES = 1024;
     private static final Reply.Failure TOO_MANY = Reply.Failure.burst("the tenant has too many erasures under way");
     private static final Reply.Failure UNKNOWN = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
             "the leader lost its majority or its place before the erasure was confirmed; retry it");
@@ -43,6 +46,8 @@ final class Erasures {
 
     /** Whether their streams had events. The first caller who is answered hears that, even if its first try was unknown. */
     private final SequencedMap<Untold, Boolean> untold = new LinkedHashMap<>();
+    /** Apart from that for events, so that busy producers cannot hold up an erasure. */
+    private final Quotas quotas = new Quotas();
     private final ShardSet shards;
     private final Loop loop;
     private final Approvals approvals;
@@ -150,6 +155,9 @@ final class Erasures {
                 end(shard.refusal());
             } else if (noRoom != null) {
                 end(noRoom);
+            } else if (!quotas.spend(admitted.payer(), admitted.owner().bytesPerSecond(), QUOTA_BYTES, loop.now())) {
+                end(Reply.Failure.of(ErrorCode.OVERLOADED, "the tenant is over its quota of "
+                        + admitted.owner().bytesPerSecond() + " bytes a second for erasures"));
             } else {
                 approvals.propose(shard,
                         Removal.ofStream(tenantId, request.tenant(), request.stream(),

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ public final class Waiters<W> {
     /** With the index after which each waits. */
     private final Map<Interest, Map<W, Long>> waiters = new LinkedHashMap<>();
     private final BitSet prefixLengths = new BitSet();
+    /** How many interests in a prefix have each hash, so that a name's other prefixes need not be made. */
+    private final Map<Long, Integer> prefixHashes = new HashMap<>();
     /** By owner, how many interests name streams. */
     private final Map<Long, Integer> byName = new ConcurrentHashMap<>();
     /** The tenants' entries after {@link #forgotten}, through {@link #passed}. */
@@ -84,7 +87,18 @@ public final class Waiters<W> {
         }
     }
 
+    private static long extend(long hash, int character) {
+        return (Long.rotateLeft(hash, 29) + character) * 0x9E3779B97F4A7C15L;
+    }
+
     private void countNames(Interest interest, int more) {
+        if (!interest.exact) {
+            prefixHashes.merge(
+                    interest.name.chars().asLongStream().reduce(interest.owner,
+                            (hash, next) -> extend(hash, (int) next)),
+                    more,
+                    (count, _) -> count + more == 0 ? null : count + more);
+        }
         if (!interest.name.isEmpty()) {
             byName.merge(interest.owner, more, (count, _) -> count + more == 0 ? null : count + more);
         }
@@ -129,10 +143,19 @@ public final class Waiters<W> {
         for (String stream : streams) {
             for (long owner : List.of(commit.owner(), ALL_TENANTS)) {
                 interests.add(new Interest(owner, stream, true));
-                prefixLengths.stream().takeWhile(length -> length <= stream.length())
-                        .forEach(length -> interests.add(new Interest(owner, stream.substring(0, length), false)));
+                addPrefixes(owner, stream, interests);
             }
         }
         return interests;
+    }
+
+    private void addPrefixes(long owner, String stream, List<Interest> interests) {
+        long hash = owner;
+        for (int length = 0; length <= stream.length() && length < prefixLengths.length(); length++) {
+            hash = length == 0 ? hash : extend(hash, stream.charAt(length - 1));
+            if (prefixLengths.get(length) && prefixHashes.containsKey(hash)) {
+                interests.add(new Interest(owner, stream.substring(0, length), false));
+            }
+        }
     }
 }

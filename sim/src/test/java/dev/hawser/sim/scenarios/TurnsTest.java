@@ -1,7 +1,9 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -12,6 +14,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.directory.records.Change;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Shape;
@@ -162,6 +165,19 @@ class TurnsTest {
             Bill second = new Bill(s, usage);
             assertEquals(first.reply, second.reply);
             assertTrue(second.bytes < MIB, second.bytes + " bytes");
+        });
+    }
+
+    @Test
+    void erasuresHaveAQuotaOfTheirOwn() {
+        Removing.play((s, removing) -> {
+            assertNull(removing.order(new Change.SetQuota(Stage.TENANT, 10)));
+            s.run(SECOND);
+            s.commit();
+            removing.erase("first");
+            assertTrue(
+                    Stage.assertRefused(removing.tryErase("second"), ErrorCode.OVERLOADED).message().contains("quota"));
+            assertTrue(removing.erase("first").duplicate());
         });
     }
 

@@ -3,12 +3,16 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
+import com.sun.management.ThreadMXBean;
 import dev.hawser.engine.requests.Commit;
 import dev.hawser.engine.requests.Waiters;
 import dev.hawser.sim.world.Dice;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A simulated task takes no time, so no entry commits between a feed's scan and its wait. Here any number can. */
@@ -45,6 +49,21 @@ class WaitersTest {
             }
         }
         assertTrue(skipped > 10_000, "only " + skipped + " entries were skipped");
+    }
+
+    /** This work is on the loop, and memory is its one measure that a busy machine leaves alone. */
+    @Test
+    void prefixesOfManyLengthsThatDoNotMatchCostLittle() {
+        for (int length = 1; length <= 250; length++) {
+            Waiters.Interest interest = new Waiters.Interest(1, "p".repeat(length), false);
+            assertTrue(waiters.add(new Waiter(length, interest, 0), interest, 0));
+        }
+        Commit commit = new Commit(1, 1, IntStream.range(0, 100).mapToObj(i -> "s".repeat(250) + i).toList());
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        waiters.pass(new Commit.Batch(List.of(commit), 1), 0, _ -> fail("none of them is for it"));
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        assertTrue(bytes < 3 << 20, bytes + " bytes");
     }
 
     private void arrive(int id) {
