@@ -1,11 +1,17 @@
 package dev.hawser.admin;
 
+import dev.hawser.api.EraseOrder;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.PurgeProgress;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +25,9 @@ import java.util.stream.Collectors;
 public final class Wipes {
     public static final String WIPE = "wipe";
     public static final String GONE_THROUGH = "gone-through";
-    public static final String GONE_FROM_STORE = "gone-from-store";
+    public static final String SETTLE = "settle";
+    public static final String RECORD = "purge-record";
+    public static final String PROGRESS = "purge-progress";
     public static final String DROP_CACHES = "drop-caches";
     private static final Duration POLL = Duration.ofMillis(500);
     /** A node may be restarting. */
@@ -79,7 +87,56 @@ public final class Wipes {
         }
     }
 
-    /** Has the nodes forget the archive's pages that they hold in memory. Returns those that did not answer, and why. */
+    /**
+     * Waits until each node has ended the uploads and reads of the archive that it has under way, and has then dropped its caches.
+     * Returns those that have not, and why.
+     *
+     * @param asker a number that no other wait has
+     */
+    public SortedMap<Integer, String> settle(long asker, Deadline deadline) throws InterruptedException {
+        SortedMap<Integer, String> left = new TreeMap<>();
+        nodes().forEach(node -> left.put(node, ""));
+        Deadline silence = new Deadline(SILENCE);
+        while (true) {
+            Answers<Boolean> answers = admin.callEach(List.copyOf(left.keySet()), SETTLE,
+                    new WireWriter().i64(asker).toBytes(), bytes -> WireReader.leading(bytes, WireReader::bool)).join();
+            left.putAll(answers.failed());
+            answers.given().forEach((node, done) -> left.compute(node,
+                    (_, _) -> done ? null : "it has yet to end an upload or a read of the archive"));
+            if (left.isEmpty() || (!answers.given().containsValue(false) && silence.hasPassed()) || !deadline.pause()) {
+                return left;
+            }
+        }
+    }
+
+    /** Offers the record to each member in turn, of which only the leader takes it. Throws a lasting refusal, or else the last. */
+    public static void record(HawserClient client, int shard, List<Integer> members, PurgeRecord record,
+            EraseOrder order) {
+        byte[] body = order.write(record.write(Shards.write(shard, new WireWriter()))).toBytes();
+        for (Iterator<Integer> nodes = members.iterator();;) {
+            try {
+                client.call(nodes.next(), RECORD, body);
+                return;
+            } catch (HawserException refusal) {
+                if (!refusal.code().isPassing() || !nodes.hasNext()) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
+    /** The answers of a majority of the shard's members, or none if so many do not answer. */
+    public static List<PurgeProgress> progress(HawserClient client, int shard, List<Integer> members) {
+        int majority = Shards.majority(members.size());
+        byte[] body = Shards.write(shard, new WireWriter()).toBytes();
+        Map<Integer, PurgeProgress> given = Answers.until(members,
+                node -> client.callAsync(node, PROGRESS, body)
+                        .thenApply(bytes -> WireReader.leading(bytes, PurgeProgress::read)),
+                all -> all.size() >= majority, Duration.ZERO).join().given();
+        return given.size() >= majority ? List.copyOf(given.values()) : List.of();
+    }
+
+    /** For nodes that lack {@link #settle}. Returns those that did not answer, and why. */
     public SortedMap<Integer, String> dropCaches() {
         return new TreeMap<>(admin.callEach(nodes(), DROP_CACHES, bytes -> bytes).join().failed());
     }
@@ -92,12 +149,6 @@ public final class Wipes {
         shards.forEach(shard -> least.put(shard,
                 answers.given().values().stream().mapToLong(each -> each.getOrDefault(shard, 0L)).min().orElse(0)));
         return new Gone(least, answers.failed().keySet());
-    }
-
-    /** How far a shard's members find a finished purge of their own log in the store. */
-    public Answers<Long> goneFromStore(int shard, List<Integer> members) {
-        return admin.callEach(members, GONE_FROM_STORE, Shards.write(shard, new WireWriter()).toBytes(),
-                bytes -> WireReader.leading(bytes, WireReader::number)).join();
     }
 
     private List<Integer> nodes() {

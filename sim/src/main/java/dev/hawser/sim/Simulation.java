@@ -225,7 +225,7 @@ public final class Simulation {
             clients.addTenant();
             remover.start();
             world.scheduler.run(dice.nextLong(4 * SECOND));
-            Purger purger = new Purger(world);
+            Purger purger = new Purger(world, operator);
             if (!dice.oneIn(4)) {
                 purger.start();
                 world.scheduler.run(dice.nextLong(8 * SECOND));

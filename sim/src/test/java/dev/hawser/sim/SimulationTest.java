@@ -30,7 +30,7 @@ class SimulationTest {
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
         Set<Landmark> missed = EnumSet.complementOf(
                 EnumSet.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
-                        Landmark.RUN_SPLIT));
+                        Landmark.RUN_SPLIT, Landmark.GONE));
         // Few seeds have real clients or a thief, and a lie succeeds in one of three or four, so those go three times as far.
         runAndCrossOff(IntStream.rangeClosed(1, 3 * SEEDS).filter(seed -> seed <= SEEDS || hasClientsOrThief(seed)),
                 missed);
@@ -90,9 +90,10 @@ class SimulationTest {
     @Test
     void onlyWhatIsOrderedIsRemovedAndItStaysHidden() {
         LongAdder refusals = new LongAdder();
-        timesReached(Landmark.APPENDED, "--erase",
+        long gone = timesReached(Landmark.GONE, "--erase",
                 seed -> Simulation.runWithRemovals(seed, line -> refusals.add(line.contains(" gives HELD") ? 1 : 0)));
         assertNotEquals(0, refusals.sum());
+        assertNotEquals(0, gone);
     }
 
     /** Runs the first dozen seeds of a mode, which must pass. */

@@ -54,6 +54,9 @@ public interface Trims {
     /** The same without waiting for the disk. Instead of returning null, it throws {@link NotInMemoryException}. */
     byte[] shelvedInMemory(PageRef page);
 
+    /** Durably empties that cache, whose pages of heads may have removed ids. A wipe does too. */
+    void clearShelf() throws IOException;
+
     SpoolFiles spool();
 
     /** Deletes the copies that no base names as {@link Base#kept(long) kept}. Every base must be durable, and none be on its way. */

@@ -205,9 +205,13 @@ public final class FolderStore implements ObjectStore, Shredder {
 
     @Override
     public List<Item> list(String folder, String after) {
+        return list(folder, after, false);
+    }
+
+    private List<Item> list(String folder, String after, boolean withHiddenFiles) {
         List<Item> items = new ArrayList<>();
         try {
-            collect(folder, after, items);
+            collect(folder, after, withHiddenFiles, items);
         } catch (IOException e) {
             throw failure("list", e);
         } catch (DirectoryIteratorException e) {
@@ -218,17 +222,22 @@ public final class FolderStore implements ObjectStore, Shredder {
     }
 
     /** A folder's name sorts before all that it holds, so taking the least name each time gives the files in order. */
-    private void collect(String folder, String after, List<Item> items) throws IOException {
+    private void collect(String folder, String after, boolean withHiddenFiles, List<Item> items) throws IOException {
         Queue<String> due = new PriorityQueue<>();
-        long names = readNames(folder, after, due);
+        long names = readNames(folder, after, withHiddenFiles, due);
         long began = System.nanoTime();
         while (!due.isEmpty() && items.size() < Math.max(FEWEST_ITEMS, names / PAGES_A_FOLDER)
                 && (items.isEmpty() || System.nanoTime() - began < PAGE_NANOS)) {
             StandIn.requireAwaited();
             String name = due.remove();
-            BasicFileAttributes file = Files.readAttributes(path(name), BasicFileAttributes.class);
+            BasicFileAttributes file;
+            try {
+                file = Files.readAttributes(path(name), BasicFileAttributes.class);
+            } catch (NoSuchFileException deletedMeanwhile) {
+                continue;
+            }
             if (file.isDirectory()) {
-                names += readNames(name + "/", after, due);
+                names += readNames(name + "/", after, withHiddenFiles, due);
             } else if (name.compareTo(after) > 0) {
                 items.add(new Item(name, file.size()));
             }
@@ -236,7 +245,7 @@ public final class FolderStore implements ObjectStore, Shredder {
     }
 
     /** Adds a folder's names that may be or hold something after {@code after}, and returns how many it has in all. */
-    private long readNames(String folder, String after, Queue<String> due) throws IOException {
+    private long readNames(String folder, String after, boolean withHiddenFiles, Queue<String> due) throws IOException {
         if (!Files.isDirectory(path(folder)) && Files.notExists(path(folder))) {
             return 0;
         }
@@ -245,7 +254,8 @@ public final class FolderStore implements ObjectStore, Shredder {
             for (Path child : children) {
                 String name = folder + child.getFileName();
                 boolean passed = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
-                if (!passed && !name.startsWith(HIDDEN, folder.length())) {
+                if (!passed && (!name.startsWith(HIDDEN, folder.length())
+                        || (withHiddenFiles && !Files.isDirectory(child)))) {
                     due.add(name);
                 }
                 names++;
@@ -255,25 +265,8 @@ public final class FolderStore implements ObjectStore, Shredder {
     }
 
     @Override
-    public List<Shredder.Copy> copies(String folder) {
-        List<Shredder.Copy> copies = new ArrayList<>();
-        try (DirectoryStream<Path> children = Files.newDirectoryStream(path(folder))) {
-            children.forEach(
-                    child -> copies.add(new Shredder.Copy(folder + child.getFileName(), "", child.toFile().length())));
-        } catch (NoSuchFileException e) {
-            // Nothing has been written there, or the mount is lost.
-        } catch (IOException e) {
-            throw failure("list", e);
-        } catch (DirectoryIteratorException e) {
-            throw failure("list", Objects.requireNonNull(e.getCause()));
-        }
-        requireMounted();
-        return copies;
-    }
-
-    @Override
-    public boolean isUnfinished(Shredder.Copy copy) {
-        return copy.name().startsWith(HIDDEN, copy.name().lastIndexOf('/') + 1) && copy.name().endsWith(PARTIAL);
+    public Shredder.Page page(String folder, List<String> from) {
+        return Shredder.Page.of(list(folder, from.isEmpty() ? "" : from.getFirst(), true));
     }
 
     @Override

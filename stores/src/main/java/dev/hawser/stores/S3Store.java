@@ -15,12 +15,9 @@ import java.net.UnknownHostException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -210,37 +207,50 @@ public final class S3Store implements ObjectStore, Shredder {
     }
 
     @Override
-    public List<Shredder.Copy> copies(String folder) {
+    public Shredder.Page page(String folder, List<String> from) {
         SdkHttpRequest.Builder list = SdkHttpRequest.builder().method(SdkHttpMethod.GET).encodedPath("/" + bucket)
                 .putRawQueryParameter("versions", "").putRawQueryParameter("prefix", prefix + folder);
-        List<Shredder.Copy> copies = new ArrayList<>();
-        Set<List<String>> markers = new HashSet<>();
+        if (from.size() == 1) {
+            return pageWithoutVersions(folder, from.getFirst());
+        } else if (!from.isEmpty()) {
+            withAny(list.putRawQueryParameter("key-marker", from.getFirst()), "version-id-marker", from.getLast());
+        }
         try {
-            while (true) {
-                S3Reply page = listing(list, "ListVersions");
-                page.contents().stream().filter(each -> key(each).startsWith(prefix + folder))
-                        .forEach(each -> copies.add(new Shredder.Copy(key(each).substring(prefix.length()),
-                                each.getOrDefault("VersionId", ""), Long.parseLong(each.getOrDefault("Size", "0")))));
-                if (!page.field("IsTruncated").equals("true")) {
-                    return copies;
-                }
-                String key = page.field("NextKeyMarker");
-                String version = page.field("NextVersionIdMarker");
-                if (!markers.add(List.of(key, version))) {
-                    throw StoreException.wrong("folder " + folder, "its listing does not end");
-                }
-                withAny(list.putRawQueryParameter("key-marker", key), "version-id-marker", version);
-            }
+            S3Reply page = listing(list, "ListVersions");
+            return new Shredder.Page(
+                    page.contents().stream().filter(each -> key(each).startsWith(prefix + folder))
+                            .map(each -> new Shredder.Copy(key(each).substring(prefix.length()),
+                                    each.getOrDefault("VersionId", ""),
+                                    Long.parseLong(each.getOrDefault("Size", "-1"))))
+                            .filter(copy -> !(copy.name().endsWith("/") && copy.size() <= 0)).toList(),
+                    page.field("IsTruncated").equals("true")
+                            ? List.of(page.field("NextKeyMarker"), page.field("NextVersionIdMarker"))
+                            : List.of());
         } catch (IOException | NumberFormatException e) {
+            if (from.isEmpty() && e instanceof S3Endpoint.Refusal refusal
+                    && refusal.status == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                return pageWithoutVersions(folder, "");
+            }
             throw failure("list the versions in", folder, e);
         }
+    }
+
+    /** For a server that says that it has none. {@link #delete} fails if it keeps one all the same. */
+    private Shredder.Page pageWithoutVersions(String folder, String after) {
+        return Shredder.Page.of(list(folder, after));
     }
 
     @Override
     public void delete(Shredder.Copy copy) {
         try {
-            new Body(endpoint.send(withAny(request(SdkHttpMethod.DELETE, copy.name()), "versionId", copy.version()),
-                    null)).close();
+            HttpURLConnection reply = endpoint
+                    .send(withAny(request(SdkHttpMethod.DELETE, copy.name()), "versionId", copy.version()), null);
+            boolean isOnlyHidden = copy.version().isEmpty()
+                    && "true".equals(reply.getHeaderField("x-amz-delete-marker"));
+            new Body(reply).close();
+            if (isOnlyHidden) {
+                throw new IOException("it keeps a version, and does not list it");
+            }
         } catch (IOException e) {
             if (!(e instanceof S3Endpoint.Refusal refusal && refusal.code.matches("NoSuch(Key|Version)"))) {
                 throw failure("delete " + copy.name() + " from", copy.name(), e);

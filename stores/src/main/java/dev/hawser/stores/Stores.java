@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -89,7 +90,23 @@ public final class Stores {
 
     /** Deletes from the same part. */
     public static Shredder shredder(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {
-        return (Shredder) unguarded(location, cluster, keys);
+        return shredder(unguarded(location, cluster, keys), PATIENCE);
+    }
+
+    static Shredder shredder(ObjectStore store, Duration patience) {
+        Shredder shredder = (Shredder) store;
+        GuardedStore guard = new GuardedStore(store, patience);
+        return new Shredder() {
+            @Override
+            public Page page(String folder, List<String> from) {
+                return guard.call("list the versions in", 0, () -> shredder.page(folder, from));
+            }
+
+            @Override
+            public void delete(Copy copy) {
+                guard.call("delete " + copy.name() + " from", 0, Executors.callable(() -> shredder.delete(copy), true));
+            }
+        };
     }
 
     private static ObjectStore unguarded(ArchiveLocation location, Hash cluster, Supplier<S3Keys> keys) {

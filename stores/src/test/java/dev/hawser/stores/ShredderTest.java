@@ -34,7 +34,7 @@ class ShredderTest {
         fill(store);
         Path partial = Files.write(folder.resolve("own/shards/1/.x.partial"), bytes(1));
 
-        store.copies("shards/1/").stream().filter(store::isUnfinished).forEach(store::delete);
+        store.copies("shards/1/").stream().filter(Shredder.Copy::isUnfinished).forEach(store::delete);
         assertFalse(Files.exists(partial));
         assertDeletesOnlyThat(store, store, 1);
     }

@@ -1,14 +1,13 @@
 package dev.hawser.archive.purge;
 
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.archive.volume.StoredVolume;
-import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.TenantLayout;
@@ -22,7 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,28 +38,30 @@ final class PurgePlan {
         }
     }
 
-    final List<Target> targets = new ArrayList<>();
+    /** @param covered those of its objects that the removals since the last finished purge may cover */
+    private record Volume(Hash base, long first, List<ObjectId> originals, Set<ObjectId> covered) {}
+
+    private final List<Volume> volumes = new ArrayList<>();
     /** The names of the objects with the heads from before the sweep. */
     final Set<String> oldHeads = new HashSet<>();
-    /** Whether the shard has been recovered or restored since its last finished purge, which left no lost history. */
-    final boolean followsALoss;
+    /** Those of them that no finished purge has seen to be gone. */
+    final Set<String> newlyOldHeads = new HashSet<>();
     private final Set<String> bases = new HashSet<>();
     /** Each attempt that was certified, and the number of its objects. */
     private final Map<Long, Integer> attempts = new HashMap<>();
     private final ShardObjects objects;
     private final PageReader heads;
-    private final Predicate<ObjectId> isUnsettled;
     /** By tenant, what the removals since the last finished purge may cover. */
     private final Map<Id128, Reach> reaches = new HashMap<>();
     private @Nullable Base swept;
 
-    /** @param isUnsettled whether an object needs purging whatever the newer removals cover */
-    PurgePlan(ShardObjects objects, PageReader heads, Base newest, Predicate<ObjectId> isUnsettled) {
+    /**
+     * @param through the end of a swept base, or 0 to plan no change to the chain
+     * @param done how far an earlier purge's work is taken over
+     */
+    PurgePlan(ShardObjects objects, PageReader heads, Base newest, long through, long done) {
         this.objects = objects;
         this.heads = heads;
-        this.isUnsettled = isUnsettled;
-        Predicate<Base> finished = PurgeMarks.finished(objects);
-        Base done = null;
         for (Base base = newest; base != null;) {
             Base before = ArchiveAudit.before(objects, base);
             long first = ArchiveAudit.firstAfter(before);
@@ -69,29 +69,29 @@ final class PurgePlan {
             bases.add(objects.baseName(base.digest()));
             attempts.merge(base.attempt(), layout == null ? Integer.MAX_VALUE : layout.objects().size(), Math::max);
             if (swept != null) {
-                base.kept().forEach(object -> oldHeads.add(objects.name(object.object())));
+                List<String> names = base.kept().stream().map(object -> objects.name(object.object())).toList();
+                oldHeads.addAll(names);
+                newlyOldHeads.addAll(base.end().index() >= done ? names : List.of());
+            } else if (base.end().index() == through && base.isSwept()) {
+                swept = base;
             }
-            swept = swept == null && base.isSwept() ? base : swept;
-            done = done == null && finished.test(base) ? base : done;
             if (swept != null) {
-                if (done == null && base.rulings().lastRemoval() >= first) {
+                if (base.end().index() > done && base.rulings().lastRemoval() >= first) {
                     addRemovals(base, swept);
                 }
-                addTarget(base, first);
+                addVolume(base, first);
             }
             base = before;
         }
-        followsALoss = era(newest) != (done == null ? 0 : era(done))
-                || !newest.history().id().equals(done == null ? Id128.ZERO : done.history().id());
+        if (swept == null && through > 0) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "it has been recovered since the purge began");
+        }
     }
 
-    static long era(Base base) {
-        return base.end().term() >>> Era.TERM_BITS;
-    }
-
-    /** The newest base whose heads have no removed id. */
+    /** The base whose heads have no removed id. Null if no change is planned. */
+    @Nullable
     Base swept() {
-        return Objects.requireNonNull(swept);
+        return swept;
     }
 
     /** A removal covers only what is before it, so the volumes are taken from the newest. */
@@ -108,28 +108,35 @@ final class PurgePlan {
         }
     }
 
-    private void addTarget(Base base, long first) {
+    private void addVolume(Base base, long first) {
         StoredVolume volume = StoredVolume.of(base);
         Set<Id128> tenants = reaches.entrySet().stream()
                 .filter(each -> each.getValue().first <= base.end().index() && each.getValue().last >= first)
                 .map(Map.Entry::getKey).collect(Collectors.toSet());
         List<Id128> owners = volume.isByTenant() ? volume.owners() : List.of(Id128.ZERO);
         List<ObjectId> originals = new ArrayList<>();
+        Set<ObjectId> covered = new HashSet<>();
         for (int at = 0; at < owners.size(); at++) {
             ObjectId object = new ObjectId(volume.attempt(), volume.isByTenant() ? at + 1 : 0);
-            if ((owners.get(at).equals(Id128.ZERO) ? !tenants.isEmpty() : tenants.contains(owners.get(at)))
-                    || isUnsettled.test(object)) {
-                originals.add(object);
+            originals.add(object);
+            if (owners.get(at).equals(Id128.ZERO) ? !tenants.isEmpty() : tenants.contains(owners.get(at))) {
+                covered.add(object);
             }
         }
-        if (!originals.isEmpty()) {
-            targets.add(new Target(base.digest(), first, originals));
-        }
+        volumes.add(new Volume(base.digest(), first, originals, covered));
     }
 
-    /** Whether it is an object or a base, and none of this chain's. */
+    /** @param isUnsettled whether an object needs purging whatever the newer removals cover */
+    List<Target> targets(Predicate<ObjectId> isUnsettled) {
+        return volumes.stream()
+                .map(volume -> new Target(volume.base, volume.first,
+                        volume.originals.stream().filter(isUnsettled.or(volume.covered::contains)).toList()))
+                .filter(target -> !target.originals.isEmpty()).toList();
+    }
+
+    /** Whether it is an object, an edition or a base, and none of this chain's. */
     boolean isStray(String name) {
-        ObjectId object = objects.parse(name);
+        ObjectId object = Strays.objectOf(objects, name);
         return object == null
                 ? objects.parseBase(name) != null && !bases.contains(name)
                 : object.number() >= attempts.getOrDefault(object.attempt(), 0);

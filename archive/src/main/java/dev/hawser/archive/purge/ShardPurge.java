@@ -2,33 +2,34 @@ package dev.hawser.archive.purge;
 
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.PurgeMarks;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedRemovals;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
-import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.PurgeRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes out of the store all that one shard's archived removals cover. It can be stopped anywhere, and run again or twice at once. Every call
- * may throw {@link StoreException}. See {@code journal/purge.md}.
+ * The store's side of one shard's {@link Purge}, whose steps call it in the order of its methods. It can be stopped anywhere, and run
+ * again or twice at once. Every call may throw {@link StoreException}.
  */
 public final class ShardPurge {
     private static final int CACHE_BYTES = 16 << 20;
@@ -38,150 +39,201 @@ public final class ShardPurge {
      *
      * @param rewritten the objects that were replaced by editions
      * @param deleted the other objects that were deleted
-     * @param refusal why it changed nothing, in order to keep a lost history whole; or null
      * @param damage of the first volume that could not be purged, or null
      */
-    public record Outcome(int rewritten, int deleted, @Nullable String refusal, @Nullable String damage) {
-        public boolean hasOtherHistory() {
-            return refusal != null;
-        }
-
-        /** Null if all that was removed has left the store. */
-        public @Nullable String problem() {
-            return hasOtherHistory() ? refusal : damage;
-        }
-    }
-
-    /** Is asked before the first deletion, if the store has volumes that a recovery or a restore gave up. */
-    public interface Consent {
-        Consent WITHHELD = _ -> "--drop-lost-history deletes them";
-
-        /** Null lets them go. */
-        @Nullable
-        String objection(Strays lost);
-    }
+    public record Outcome(int rewritten, int deleted, @Nullable String damage) {}
 
     private final ShardObjects objects;
     private final Shredder shredder;
-    private final Map<String, List<Shredder.Copy>> listed;
-    /** A purge that had begun by then has not overtaken this one. If it reaches further, it is of another history. */
-    private final Set<PurgeMarks.Mark> begunBefore;
+    private final Inventory listed;
 
     /** Lists the shard's objects. Nothing that a leader uploads later is deleted as abandoned. */
     public ShardPurge(ShardObjects objects, Shredder shredder) {
         this.objects = objects;
         this.shredder = shredder;
-        listed = list();
-        begunBefore = PurgeMarks.begun(objects).collect(Collectors.toSet());
+        listed = Inventory.take(objects, shredder);
     }
 
-    private Map<String, List<Shredder.Copy>> list() {
-        return shredder.copies(objects.folder()).stream().collect(Collectors.groupingBy(Shredder.Copy::name));
+    /** Whether the shard has been recovered or restored since its last finished purge, which left no lost history. */
+    static boolean followsALoss(Base newest) {
+        PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
+        return era(newest) != (gone == null ? 0 : gone.era())
+                || !newest.history().id().equals(gone == null ? Id128.ZERO : gone.history());
+    }
+
+    static long era(Base base) {
+        return base.end().term() >>> Era.TERM_BITS;
+    }
+
+    /** That a purge which goes by this base may delete. */
+    public static PurgeRecord begun(Base newest, long through, Hash place) {
+        return record(PurgeRecord.Stage.BEGUN, newest, through, place, Hash.ZERO);
+    }
+
+    private static PurgeRecord record(PurgeRecord.Stage stage, Base newest, long through, Hash place, Hash manifest) {
+        return new PurgeRecord(stage, era(newest), newest.history().id(), through, newest.digest(), place, manifest);
     }
 
     /**
-     * Returns once the store lists nothing that it has deleted.
+     * Changes nothing.
      *
-     * @param newest a certified base that has been swept or follows one, and that was cut after this purge was made. So whatever was
-     *     listed then is either in its chain or can never be.
+     * @param newest a certified base that was cut after the listing. So whatever was listed is either in its chain or can never be.
+     * @param through the end of the swept base that the nodes have wiped through, or 0 to delete only what the chain does not name
      */
-    public Outcome run(Base newest, BiPredicate<Seal, Hash> verifies, Consent consent) {
-        if (listed.containsKey(objects.baseName(newest.digest()))) {
+    public Planned plan(Base newest, long through) {
+        if (listed.has(objects.baseName(newest.digest()))) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "the archive shows no volume from after the purge began");
         }
-        Runnable requireNotOvertaken = () -> PurgeMarks.requireNotOvertaken(objects,
-                newest.sweptThrough(), begunBefore);
-        requireNotOvertaken.run();
-        Map<String, List<Shredder.Copy>> copies = list();
-        PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
-        PurgePlan plan = new PurgePlan(objects, heads, newest, unsettled(copies.keySet()));
-        Base swept = plan.swept();
-        List<String> strays = listed.values().stream().map(List::getFirst)
-                .filter(copy -> plan.isStray(copy.name()) || shredder.isUnfinished(copy)).map(Shredder.Copy::name)
-                .sorted().toList();
-        Strays others = new Strays(objects, heads, newest, strays, plan.followsALoss);
-        String objection = others.mayBeLostHistory() ? consent.objection(others) : null;
-        if (objection != null) {
-            // A lost history needs the heads and the bodies that it shares with this one.
-            return new Outcome(0, 0,
-                    "volumes that a recovery or a restore gave up may hold removed events; " + objection, null);
+        return new Planned(newest, through);
+    }
+
+    public final class Planned {
+        /** Unless they are to be deleted, the purge must end here: a lost history needs objects that it shares with this one. */
+        public final Strays strays;
+        private final Base newest;
+        private final long through;
+        private final PageReader heads = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
+        private final PurgePlan plan;
+        private final List<String> strayNames;
+        private final Map<ObjectId, ObjectId> editions = new HashMap<>();
+        private final List<String> replaced = new ArrayList<>();
+
+        private Planned(Base newest, long through) {
+            this.newest = newest;
+            this.through = through;
+            requireNotOvertaken(newest.rulings().purgedThrough(PurgeRecord.Stage.BEGUN));
+            PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
+            Manifest manifest = gone == null ? null : Manifest.fetch(objects, gone.manifest(), listed);
+            editions.putAll(manifest == null ? Map.of() : manifest.editions());
+            plan = new PurgePlan(objects, heads, newest, through, gone == null || manifest == null ? 0 : gone.swept());
+            strayNames = listed.all().filter(copy -> plan.isStray(copy.name()) || copy.isUnfinished())
+                    .map(Shredder.Copy::name).distinct().toList();
+            strays = new Strays(objects, heads, newest, strayNames, followsALoss(newest));
         }
 
-        Stream.concat(swept.kept().stream(), newest.kept().stream()).distinct().forEach(objects::page);
-        PurgeMarks.begin(objects, swept);
-        // The heads go first, since no restore can then start from a base that lacks the removals.
-        List<String> deleted = delete(
-                Stream.concat(plan.oldHeads.stream(), strays.stream()).toList(), copies);
-        List<String> settled = new ArrayList<>();
-        List<String> rewritten = new ArrayList<>();
-        String damage = null;
-        for (PurgePlan.Target target : plan.targets) {
-            try {
-                ObjectPurge purge = new ObjectPurge(objects, shredder,
-                        new VolumeContents(objects, objects.base(target.base()), target.first(), verifies),
-                        new ArchivedRemovals(swept, heads), swept.end().index(), requireNotOvertaken);
-                for (ObjectId original : target.originals()) {
-                    String name = objects.name(original);
-                    if (purge.run(original, copies.getOrDefault(name, List.of()))) {
-                        rewritten.add(name);
-                    }
-                    settled.add(name);
-                }
-            } catch (StoreException failure) {
-                if (!failure.isDamage()) {
-                    throw failure;
-                }
-                damage = damage == null ? failure.getMessage() : damage;
+        private void requireNotOvertaken(long begun) {
+            if (begun > through) {
+                throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                        "a purge of later removals has overtaken this one");
             }
         }
-        Set<String> left = list().keySet();
-        requireGone(Stream.concat(deleted.stream(), rewritten.stream()), left);
-        requireNotOvertaken.run();
-        if (damage == null) {
-            PurgeMarks.finish(objects, swept, settled.stream().filter(name -> !left.contains(name)).toList());
+
+        public PurgeRecord begun(Hash place) {
+            return ShardPurge.begun(newest, through, place);
         }
-        return new Outcome(rewritten.size(), deleted.size(), null, damage);
-    }
 
-    /** The removals through this entry have left that place. A mark counts only if it names a base of a replica's own log. */
-    public static long goneThrough(ShardObjects objects, ArchiveLocation place, Base own) {
-        PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
-        ArchivedLog log = new ArchivedLog(objects.cluster(), own, pages, pages);
-        return PurgeMarks.gone(objects, place).filter(mark -> mark.through() <= own.sweptThrough())
-                .filter(mark -> Boolean.TRUE.equals(Strays.unlessDamaged(() -> {
-                    Base base = objects.base(mark.base());
-                    while (base.sweptThrough() == mark.through() && !base.isSwept()) {
-                        base = objects.base(base.previous());
+        /**
+         * Deletes and rewrites.
+         *
+         * @param later a certified base that was cut after {@link #begun} was committed, or after the plan if the level has no records
+         * @param begunThrough asks the shard's log anew each time
+         * @param id that no other run has
+         */
+        public Outcome run(Base later, BiPredicate<Seal, Hash> verifies, LongSupplier begunThrough, long id) {
+            if (era(later) != era(newest) || !later.history().equals(newest.history())) {
+                throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                        "it has been recovered since the purge began");
+            }
+            Runnable requireNotOvertaken = () -> requireNotOvertaken(begunThrough.getAsLong());
+            requireNotOvertaken.run();
+            Inventory present = Inventory.take(objects, shredder);
+            Base swept = plan.swept();
+            if (swept != null) {
+                Stream.of(swept, newest, later).flatMap(base -> base.kept().stream()).distinct().forEach(objects::page);
+                PurgeMarks.pointAt(objects,
+                        later.rulings().purgedThrough(PurgeRecord.Stage.BEGUN) >= through ? later : swept);
+            }
+            // The heads go before the bodies, since no restore can then start from a base that lacks the removals.
+            List<String> deleted = Stream.concat(strayNames.stream(), plan.oldHeads.stream().sorted())
+                    .filter(present::has)
+                    .toList();
+            deleted.forEach(name -> present.of(name).forEach(shredder::delete));
+            listed.all().filter(this::isOldManifest).forEach(shredder::delete);
+            String damage = null;
+            for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {
+                try {
+                    rewrite(target, present, new ObjectPurge(objects, shredder,
+                            new VolumeContents(objects, objects.base(target.base()), target.first(), verifies),
+                            new ArchivedRemovals(Objects.requireNonNull(swept), heads), through, id,
+                            requireNotOvertaken));
+                } catch (StoreException failure) {
+                    if (!failure.isDamage()) {
+                        throw failure;
                     }
-                    return base.sweptThrough() == mark.through() && Strays.isIn(log, base);
-                }))).findFirst().map(PurgeMarks.Mark::through).orElse(0L);
+                    requireNotOvertaken.run();
+                    damage = damage == null ? failure.getMessage() : damage;
+                }
+            }
+            return new Outcome(replaced.size(), deleted.size(), damage);
+        }
+
+        private boolean isOldManifest(Shredder.Copy copy) {
+            PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
+            return gone != null && Manifest.isOne(objects, copy.name())
+                    && !copy.name().equals(Manifest.name(objects, gone.manifest()));
+        }
+
+        /** Whether the store has any form of it but the one that the last purge left, or may yet be given one. */
+        private boolean isUnsettled(ObjectId original, Inventory present) {
+            String expected = objects.name(editions.getOrDefault(original, original));
+            return Stream
+                    .concat(present.of(objects.name(original)).stream(),
+                            present.under(objects.editionsFolder(original)))
+                    .anyMatch(copy -> ObjectPurge.isEarlierClaim(copy, through)
+                            || (copy.size() != 0 && !copy.name().equals(expected)));
+        }
+
+        private void rewrite(PurgePlan.Target target, Inventory present, ObjectPurge purge) {
+            for (ObjectId original : target.originals()) {
+                ObjectPurge.Standing standing = purge.run(original, present.of(objects.name(original)));
+                editions.compute(original, (_, _) -> standing.form().equals(original) ? null : standing.form());
+                if (standing.isNew()) {
+                    replaced.add(objects.name(original));
+                }
+            }
+        }
+
+        /** Looks at the store afresh, and throws unless it can account for all that is there. */
+        public PurgeRecord gone(Hash place) {
+            Set<String> deleted = new HashSet<>(plan.oldHeads);
+            deleted.addAll(strayNames);
+            editions.keySet().forEach(original -> deleted.add(objects.name(original)));
+            Inventory.take(objects, shredder).all().forEach(copy -> {
+                if (deleted.contains(copy.name()) || isEarlierEdition(copy)) {
+                    throw stillHas(copy.name());
+                } else if (!isKnown(copy)) {
+                    throw new StoreException(StoreException.Kind.UNAVAILABLE, "the archive has " + copy.name()
+                            + ", which Hawser did not write and which may hold removed events; delete it");
+                }
+            });
+            // Both listings may be short.
+            Stream.of(replaced, strayNames, plan.newlyOldHeads).flatMap(Collection::stream).sorted()
+                    .filter(name -> Inventory.gives(objects, name)).findFirst().ifPresent(name -> {
+                        throw stillHas(name);
+                    });
+            return record(PurgeRecord.Stage.GONE, newest, through, place, new Manifest(editions).store(objects));
+        }
+
+        /** Or may be one: an overtaken purge writes a file before it finds the name taken. */
+        private boolean isEarlierEdition(Shredder.Copy copy) {
+            EditionName name = EditionName.parse(copy.name());
+            return name == null
+                    ? copy.isUnfinished() && copy.name().matches("purged/[0-9]+/[0-9a-f]{16}-[0-9]+/.*")
+                    : copy.size() != 0 && !name.isClaim() && name.isBefore(through)
+                            && !name.edition().equals(editions.get(name.edition().original()));
+        }
+
+        /** Whatever a node has begun to upload since the listing is from after its wipe. */
+        private boolean isKnown(Shredder.Copy copy) {
+            String name = copy.name();
+            return copy.size() == 0 || copy.isUnfinished() || Strays.objectOf(objects, name) != null
+                    || objects.parseBase(name) != null || PurgeMarks.isOne(name) || Manifest.isOne(objects, name);
+        }
     }
 
-    /** Takes an object of which the store has several forms, or an original that was deleted before. */
-    private Predicate<ObjectId> unsettled(Set<String> present) {
-        Map<String, Long> editions = objects.store().stream(ShardObjects.purgedFolder(objects.shard()), "")
-                .collect(Collectors.groupingBy(item -> item.name().substring(0, item.name().lastIndexOf('/') + 1),
-                        Collectors.counting()));
-        Set<String> replaced = PurgeMarks.replaced(objects);
-        return object -> {
-            long count = editions.getOrDefault(objects.editionsFolder(object), 0L);
-            return count > 1 || (present.contains(objects.name(object))
-                    && (count > 0 || replaced.contains(objects.name(object))));
-        };
-    }
-
-    /** Returns those that were there. */
-    private List<String> delete(Collection<String> names, Map<String, List<Shredder.Copy>> copies) {
-        List<String> present = names.stream().filter(copies::containsKey).toList();
-        present.forEach(name -> Objects.requireNonNull(copies.get(name)).forEach(shredder::delete));
-        return present;
-    }
-
-    private static void requireGone(Stream<String> names, Set<String> left) {
-        names.filter(left::contains).findFirst().ifPresent(name -> {
-            throw new StoreException(StoreException.Kind.UNAVAILABLE,
-                    "the archive still lists " + name + ", which was deleted");
-        });
+    private static StoreException stillHas(String name) {
+        return new StoreException(StoreException.Kind.UNAVAILABLE,
+                "the archive has " + name + " again, or has not deleted it; run this again");
     }
 }

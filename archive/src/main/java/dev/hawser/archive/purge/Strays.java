@@ -9,6 +9,7 @@ import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -48,16 +49,22 @@ public final class Strays {
                 }
             }
         }
-        hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream().map(objects::parse)
+        hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream().map(name -> objectOf(objects, name))
                 .anyMatch(object -> object != null && !described.contains(object.attempt()));
     }
 
-    static boolean isIn(ArchivedLog log, Base base) {
+    /** The original that this is, or is an edition of. */
+    static @Nullable ObjectId objectOf(ShardObjects objects, String name) {
+        EditionName edition = EditionName.parse(name);
+        return edition == null ? objects.parse(name) : edition.edition().original();
+    }
+
+    private static boolean isIn(ArchivedLog log, Base base) {
         long end = base.end().index();
         return end > 0 && end <= log.base().end().index() && log.slot(end).position().equals(base.end());
     }
 
-    boolean mayBeLostHistory() {
+    public boolean mayBeLostHistory() {
         return hasUnknown || !lost.isEmpty();
     }
 

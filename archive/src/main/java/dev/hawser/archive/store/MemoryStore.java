@@ -60,8 +60,8 @@ public final class MemoryStore implements ObjectStore, Shredder {
     }
 
     @Override
-    public List<Shredder.Copy> copies(String folder) {
-        return stream(folder, "").map(item -> new Shredder.Copy(item.name(), "", item.size())).toList();
+    public Shredder.Page page(String folder, List<String> from) {
+        return Shredder.Page.of(list(folder, from.isEmpty() ? "" : from.getFirst()));
     }
 
     @Override

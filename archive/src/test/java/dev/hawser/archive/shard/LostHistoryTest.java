@@ -1,10 +1,10 @@
 package dev.hawser.archive.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.directory.topology.Era;
 import java.util.Collections;
 import java.util.HashSet;
@@ -28,18 +28,18 @@ class LostHistoryTest {
         assertGoesOnlyOnRequest(lost);
 
         Set<String> abandoned = addLostVolume(false);
-        assertNull(removing.purge().problem(), "nothing has been given up since the last purge");
+        assertFalse(removing.purge().hasOtherHistory(), "nothing has been given up since the last purge");
         assertTrue(Collections.disjoint(abandoned, removing.stored.keySet()));
     }
 
     private void assertGoesOnlyOnRequest(Set<String> lost) {
         removing.erase(0, "s3");
-        Function<Boolean, ShardPurge.Outcome> purge = removing.prepare(() -> {});
+        Function<Boolean, RemovingShard.Result> purge = removing.prepare(_ -> {});
         Set<String> before = Set.copyOf(removing.stored.keySet());
         assertTrue(purge.apply(false).hasOtherHistory());
         assertEquals(before, removing.stored.keySet());
 
-        assertNull(purge.apply(true).problem());
+        assertNull(purge.apply(true).damage());
         assertTrue(Collections.disjoint(lost, removing.stored.keySet()));
         removing.assertPurged();
     }

@@ -15,9 +15,12 @@ import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.lang.reflect.InvocationTargetException;
@@ -28,15 +31,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A sample shard with volumes of both layouts, and what tests of a purge do to it. Each id stands for its event's bytes. */
 final class RemovingShard {
+    record Result(int rewritten, boolean hasOtherHistory, String damage) {}
+
     final SampleShard shard = new SampleShard();
     final NavigableMap<String, byte[]> stored = shard.memory.objects();
     private final List<Removal> removals = new ArrayList<>();
+    /** What the last purge has found. The next one has it committed first. */
+    PurgeRecord gone;
+    private long begun;
+    private long runs;
 
     RemovingShard() {
         for (boolean byTenant : List.of(false, false, true)) {
@@ -66,28 +76,45 @@ final class RemovingShard {
     }
 
     private void remove(Removal removal) {
-        Volume volume = Volume.empty(true, new VolumeBuffer());
-        volume.add(shard.batch(List.of(new RulingEntry(removal, 1, 1, List.of()))));
-        shard.archive(volume);
+        commit(removal);
         removals.add(removal);
     }
 
+    private void commit(Ruling ruling) {
+        Volume volume = Volume.empty(true, new VolumeBuffer());
+        volume.add(shard.batch(List.of(new RulingEntry(ruling, 1, 1, List.of()))));
+        shard.archive(volume);
+    }
+
     /** As the command: it lists, has a swept volume cut, and is then ready to run, however often. */
-    Function<Boolean, ShardPurge.Outcome> prepare(ObjectStore store, Shredder shredder) {
+    Function<Boolean, Result> prepare(ObjectStore store, Shredder shredder) {
+        if (gone != null) {
+            commit(gone);
+            gone = null;
+        }
         ShardPurge purge = new ShardPurge(new ShardObjects(store, CLUSTER, SHARD), shredder);
         Base swept = BaseBuilder.writing(shard.objects, shard.base,
                 shard.volume(true, 0, () -> null).upload(shard.objects, shard.random.nextLong()),
                 new Recipe(true, true), (_, _) -> true, new VolumeBuffer()).build();
         shard.base = swept;
-        return drops -> purge.run(swept, (_, _) -> true, drops ? _ -> null : ShardPurge.Consent.WITHHELD);
+        return drops -> {
+            ShardPurge.Planned plan = purge.plan(swept, swept.sweptThrough());
+            if (plan.strays.mayBeLostHistory() && !drops) {
+                return new Result(0, true, null);
+            }
+            begun = Math.max(begun, swept.sweptThrough());
+            ShardPurge.Outcome outcome = plan.run(swept, (_, _) -> true, () -> begun, ++runs);
+            gone = outcome.damage() == null ? plan.gone(Hash.ZERO) : null;
+            return new Result(outcome.rewritten(), false, outcome.damage());
+        };
     }
 
     /** One that runs a task before each of its writes and deletions. */
-    Function<Boolean, ShardPurge.Outcome> prepare(Runnable beforeChange) {
+    Function<Boolean, Result> prepare(Consumer<String> beforeChange) {
         Object watched = Proxy.newProxyInstance(getClass().getClassLoader(),
                 new Class<?>[]{ObjectStore.class, Shredder.class}, (_, method, arguments) -> {
                     if (method.getName().matches("put|delete")) {
-                        beforeChange.run();
+                        beforeChange.accept(method.getName() + " " + arguments[0]);
                     }
                     try {
                         return method.invoke(shard.memory, arguments);
@@ -98,12 +125,13 @@ final class RemovingShard {
         return prepare((ObjectStore) watched, (Shredder) watched);
     }
 
-    ShardPurge.Outcome purge() {
+    Result purge() {
         return prepare(shard.memory, shard.memory).apply(false);
     }
 
     List<String> editions() {
-        return stored.keySet().stream().filter(name -> name.matches("purged/3/[0-9a-f-]+/.*")).toList();
+        return stored.keySet().stream().filter(name -> name.matches("purged/3/[0-9a-f-]+/[0-9a-f]+")
+                && stored.get(name).length > 0).toList();
     }
 
     private boolean isRemoved(Entry entry, StoredEvent event) {

@@ -13,8 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.Edition;
 import dev.hawser.archive.pages.PageReader;
-import dev.hawser.archive.pages.PurgeMarks;
-import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -22,7 +21,6 @@ import dev.hawser.archive.volume.PurgedPage;
 import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
-import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
@@ -70,7 +68,7 @@ class ShardPurgeTest {
             removing.assertPurged();
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, warm));
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, shard.pages(0)));
-            assertTrue(PurgeMarks.finished(shard.objects).test(shard.base));
+            assertNotNull(removing.gone);
         }
         assertEquals(0, removing.purge().rewritten());
     }
@@ -122,19 +120,15 @@ class ShardPurgeTest {
     void oneThatIsOvertakenDuringAnUploadBringsNothingBack() {
         removing.erase(0, "s3");
         AtomicInteger overtaken = new AtomicInteger();
-        Function<Boolean, ShardPurge.Outcome> slow = removing.prepare(() -> {
-            if (removing.editions().size() == 1
-                    && !removing.stored
-                            .containsKey(removing.editions().getFirst().replaceFirst("purged(.*)/.*", "shards$1"))
-                    && overtaken.getAndIncrement() == 0) {
+        Function<Boolean, RemovingShard.Result> slow = removing.prepare(change -> {
+            if (change.matches("put purged/3/\\w+-\\d+/\\w+") && overtaken.incrementAndGet() == 2) {
                 removing.delete(2);
                 removing.purge();
                 removing.assertPurged();
             }
         });
         assertThrows(StoreException.class, () -> slow.apply(false));
-        KnownBug.shows("are back",
-                () -> assertTrue(removing.leftOver().isEmpty(), "the deleted tenant's events are back"));
+        removing.assertPurged();
     }
 
     @Test
@@ -174,7 +168,7 @@ class ShardPurgeTest {
             each.removeOfEachScope();
             AtomicInteger left = new AtomicInteger(step);
             try {
-                ShardPurge.Outcome outcome = each.prepare(() -> {
+                RemovingShard.Result outcome = each.prepare(_ -> {
                     if (left.getAndDecrement() == 0) {
                         interruption.accept(each);
                     }
@@ -183,6 +177,9 @@ class ShardPurgeTest {
                 assertEquals(Set.of(), each.leftOver(), "at step " + step);
             } catch (StoreException stopped) {
                 assertTrue(stopped.getMessage().matches("stopped|.*overtaken.*"), stopped::getMessage);
+                if (!stopped.getMessage().equals("stopped")) {
+                    assertEquals(Set.of(), each.leftOver(), "at step " + step);
+                }
             }
             each.assertTheRestReads(each.shard.log());
             each.audit();
@@ -203,6 +200,9 @@ class ShardPurgeTest {
             @Override
             public void put(String name, Content content) {
                 shard.memory.put(name, content);
+                if (content.size() == 0) {
+                    return;
+                }
                 byte[] bytes = loses ? removing.stored.remove(name) : removing.stored.get(name);
                 bytes[bytes.length - 1] ^= 1;
             }
@@ -223,7 +223,7 @@ class ShardPurgeTest {
             }
         };
         assertNotNull(removing.prepare(bad, shard.memory).apply(false).damage());
-        assertFalse(PurgeMarks.finished(shard.objects).test(shard.base));
+        assertNull(removing.gone);
         removing.assertTheRestReads(shard.log());
 
         removing.purge();
@@ -255,6 +255,8 @@ class ShardPurgeTest {
         removing.assertTheRestReads(shard.log());
 
         removing.stored.remove(shard.objects.name(original));
+        removing.stored.keySet().removeIf(name -> name.startsWith(shard.objects.editionsFolder(original)));
+        shard.memory.put(shard.objects.name(original.inEdition(1)), Edition.of(forged));
         assertEquals(StoreException.Kind.WRONG,
                 assertThrows(StoreException.class, () -> shard.log().entry(victim)).kind());
         assertThrows(StoreException.class, removing::audit);
@@ -328,15 +330,13 @@ class ShardPurgeTest {
     void abandonedUploadsGoAndOneUnderWayStays() {
         abandonLastVolume();
         removing.removeOfEachScope();
-        removing.stored.put("shards/3/notes.txt", new byte[1]);
-        Function<Boolean, ShardPurge.Outcome> purge = removing.prepare(shard.memory, shard.memory);
+        Function<Boolean, RemovingShard.Result> purge = removing.prepare(shard.memory, shard.memory);
         StoredVolume underWay = shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "new", 1, new byte[1]))
                 .upload(shard.objects, 5);
         assertNull(purge.apply(false).damage());
 
         shard.build(underWay);
         removing.assertPurged();
-        assertTrue(removing.stored.containsKey("shards/3/notes.txt"));
     }
 
     @Test
@@ -352,43 +352,22 @@ class ShardPurgeTest {
         assertTrue(removing.purge().hasOtherHistory());
         assertTrue(other.layout().objects().stream()
                 .allMatch(object -> removing.stored.containsKey(shard.objects.name(object.object()))));
-        assertFalse(PurgeMarks.finished(shard.objects).test(shard.base));
+        assertNull(removing.gone);
 
         assertFalse(removing.prepare(shard.memory, shard.memory).apply(true).hasOtherHistory());
         removing.assertPurged();
     }
 
     @Test
-    void theMarksOfALongerHistoryNeitherStopItNorCallAnythingGone() {
+    void theMarksOfALongerHistoryDoNotStopIt() {
         RemovingShard longer = new RemovingShard();
         longer.removeOfEachScope();
         longer.purge();
-        ArchiveLocation place = ArchiveLocation.folder("/vault");
-        PurgeMarks.begin(shard.objects, longer.shard.base);
-        PurgeMarks.markGone(shard.objects, place, longer.shard.base);
+        PurgeMarks.pointAt(shard.objects, longer.shard.base);
 
         removing.erase(0, "s3");
         removing.purge();
         removing.assertPurged();
-        assertEquals(0, ShardPurge.goneThrough(shard.objects, place, shard.base));
-
-        Base purged = shard.base;
-        PurgeMarks.markGone(shard.objects, place, purged);
-        removing.removeOfEachScope();
-        var _ = removing.prepare(() -> {});
-        longer.stored.forEach(removing.stored::putIfAbsent);
-        assertEquals(purged.sweptThrough(), ShardPurge.goneThrough(shard.objects, place, shard.base));
-    }
-
-    @Test
-    void aForgedMarkOfTheTrueBaseCallsNothingGone() {
-        ArchiveLocation place = ArchiveLocation.folder("/vault");
-        removing.erase(0, "s3");
-        var _ = removing.prepare(() -> {});
-        PurgeMarks.markGone(shard.objects, place, shard.base);
-        KnownBug.shows("is believed",
-                () -> assertEquals(0, ShardPurge.goneThrough(shard.objects, place, shard.base),
-                        "the mark is believed"));
     }
 
     /** Uploads it again under another name, with a base. */

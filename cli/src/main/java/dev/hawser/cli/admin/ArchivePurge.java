@@ -6,10 +6,10 @@ import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.RuleCalls;
 import dev.hawser.admin.Wipes;
-import dev.hawser.archive.pages.PurgeMarks;
-import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.purge.ShardPurge;
-import dev.hawser.archive.purge.Strays;
+import dev.hawser.api.EraseOrder;
+import dev.hawser.api.Key;
+import dev.hawser.archive.purge.Purge;
+import dev.hawser.archive.purge.PurgeSite;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
@@ -19,32 +19,27 @@ import dev.hawser.cli.proofs.TrustRoots;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Parallel;
 import dev.hawser.cli.support.Terminal;
-import dev.hawser.directory.Directory;
-import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.client.HawserException;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.TenantRules;
-import dev.hawser.peer.gate.Proofs;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
-import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeProgress;
+import dev.hawser.protocol.log.PurgeRecord;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,9 +54,7 @@ public final class ArchivePurge extends AdminCommand {
     /** A volume's entries, its edition, and the shard's listing. */
     private static final long HEAP_BYTES_EACH = 160 << 20;
     private static final int MOST_AT_ONCE = 16;
-    /** Their listings are in memory together. */
-    private static final int SHARDS_IN_A_ROUND = 256;
-    private static final int REMEMBERED_SIGNATURES = 1 << 12;
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
     private int seconds;
@@ -71,10 +64,6 @@ public final class ArchivePurge extends AdminCommand {
 
     @Mixin
     private StoreOptions stores = new StoreOptions();
-
-    private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
-    private final AtomicLong rewritten = new AtomicLong();
-    private final AtomicLong deleted = new AtomicLong();
 
     @Override
     protected void checkUsage() {
@@ -92,8 +81,10 @@ public final class ArchivePurge extends AdminCommand {
         }
         Hash cluster = TrustRoots.clusterOf(root());
         try (ObjectStore store = stores.open(location, cluster)) {
-            new Purging(admin, location, cluster, store, stores.shredder(location, cluster))
-                    .run(status.topology().shards().boxed().collect(Collectors.toSet()));
+            Shredder shredder = stores.shredder(location, cluster);
+            report(new Purge(new Site(admin, status.level(), location, store, shredder), store, shredder,
+                    dropsLostHistory,
+                    RANDOM.nextLong()).run(status.topology().shards().boxed().collect(Collectors.toSet())));
         }
     }
 
@@ -105,61 +96,48 @@ public final class ArchivePurge extends AdminCommand {
         return new Deadline(Duration.ofSeconds(seconds));
     }
 
-    private final class Purging {
+    private final class Site implements PurgeSite {
         private final Admin admin;
+        private final int level;
         private final ArchiveLocation location;
-        private final Hash cluster;
         private final ObjectStore store;
         private final Shredder shredder;
         private final Wipes wipes;
-        /** By shard, the base under which the store has been purged. */
-        private final Map<Integer, Base> purged = new ConcurrentHashMap<>();
+        private volatile @Nullable Topology topology;
 
-        Purging(Admin admin, ArchiveLocation location, Hash cluster, ObjectStore store, Shredder shredder) {
+        Site(Admin admin, int level, ArchiveLocation location, ObjectStore store, Shredder shredder) {
             this.admin = admin;
+            this.level = level;
             this.location = location;
-            this.cluster = cluster;
             this.store = store;
             this.shredder = shredder;
             wipes = new Wipes(admin.calls());
         }
 
-        void run(Set<Integer> all) throws IOException, InterruptedException {
-            NavigableSet<Integer> shards = archive(AdminClient.ARCHIVE_FLUSH, all)
-                    .shardsWhere(base -> base.rulings().lastRemoval() > 0);
-            NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
-            if (!shards.isEmpty()) {
-                StoreOptions.probe(store, shredder);
-                nodesLeft.putAll(wipeNodes(archive(AdminClient.ARCHIVE_SWEEP, shards)));
-                for (List<Integer> round : shards.stream().gather(Gatherers.windowFixed(SHARDS_IN_A_ROUND)).toList()) {
-                    purgeStore(round);
-                }
-                wipes.dropCaches().forEach(nodesLeft::putIfAbsent);
-                // A node that did not answer may still have its caches, or an upload under way.
-                if (nodesLeft.isEmpty()) {
-                    Parallel.forEach(MOST_AT_ONCE, List.copyOf(purged.values()),
-                            base -> PurgeMarks.markGone(new ShardObjects(store, cluster, base.shard()), location,
-                                    base));
-                }
-            }
-            report(shards.size(), nodesLeft);
-        }
-
         /** A base needs the directory that it was made under, so that is archived after it. */
-        private NewestBases archive(String kind, Set<Integer> shards) throws IOException, InterruptedException {
-            new Flush(admin, kind, shards).await(deadline(), seconds, terminal());
+        @Override
+        public Archived archive(Cut cut, Set<Integer> shards) throws IOException, InterruptedException {
+            new Flush(admin, switch (cut) {
+                case NO_MORE -> AdminClient.ARCHIVE_FLUSH;
+                case A_VOLUME -> AdminClient.ARCHIVE_CUT;
+                case A_SWEPT_VOLUME -> AdminClient.ARCHIVE_SWEEP;
+            }, shards).await(deadline(), seconds, terminal());
             ClusterStatus before = Waiting.outlast(deadline(), admin::status);
             ClusterStatus after = new Flush(admin, List.of(Shards.DIRECTORY)).await(deadline(), seconds, terminal());
             if (!location.equals(ArchiveStatusCommand.requireLocation(after))) {
                 throw CliException.failed("the archive has been moved meanwhile; run this again");
             }
+            topology = after.topology();
             return NewestBases.read(admin, before, store, root(), shards, terminal());
         }
 
-        /** A node that is not done may be keeping the last sound copy of a volume, which it can write again only until the store is purged. */
-        private Map<Integer, String> wipeNodes(NewestBases swept) throws InterruptedException {
-            Map<Integer, Long> through = swept.byShard().values().stream()
-                    .collect(Collectors.toMap(Base::shard, Base::sweptThrough));
+        @Override
+        public void probe() {
+            StoreOptions.probe(store, shredder);
+        }
+
+        @Override
+        public Unwiped wipe(Map<Integer, Long> through) throws InterruptedException {
             Deadline deadline = deadline();
             Map<Integer, String> left = wipes.wipe(through,
                     () -> new Flush(admin, through.keySet()).ask(admin.status()), awaited -> {
@@ -170,65 +148,73 @@ public final class ArchivePurge extends AdminCommand {
             if (!busy.isEmpty()) {
                 busy.keySet().removeAll(wipes.goneThrough(through.keySet()).silent());
             }
-            if (!busy.isEmpty()) {
-                throw CliException
-                        .failed("the archive is not purged yet, since " + describe(busy) + "; run this again");
-            }
-            return left;
+            return new Unwiped(left, busy);
         }
 
-        private void purgeStore(List<Integer> shards) throws IOException, InterruptedException {
-            int atOnce = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE);
-            Map<Integer, ShardPurge> purges = new ConcurrentHashMap<>();
-            Parallel.forEach(atOnce, shards,
-                    shard -> purges.put(shard, new ShardPurge(new ShardObjects(store, cluster, shard), shredder)));
-            NewestBases newest = archive(AdminClient.ARCHIVE_CUT, Set.copyOf(shards));
-            Proofs proofs = new Proofs(newest.directory(), REMEMBERED_SIGNATURES);
-            Parallel.forEach(atOnce, shards, shard -> {
-                terminal().progress("purging shard " + shard + " in the archive");
+        @Override
+        public Map<Integer, String> settle() throws InterruptedException {
+            return level < Build.FIFTH_LEVEL ? wipes.dropCaches() : wipes.settle(RANDOM.nextLong(), deadline());
+        }
+
+        @Override
+        public @Nullable String commit(int shard, PurgeRecord record) throws InterruptedException {
+            Key key = Key.parse(admin.profile().key());
+            if (key == null) {
+                return "this profile's key cannot sign; make a new one with `hawser credential create --admin`";
+            }
+            EraseOrder order = record.signed(key, admin.cluster(), shard);
+            Deadline deadline = deadline();
+            while (true) {
                 try {
-                    Base base = Objects.requireNonNull(newest.byShard().get(shard));
-                    count(shard,
-                            Objects.requireNonNull(purges.remove(shard)).run(base, proofs::verifies,
-                                    lost -> objection(lost, newest.directory(), base)));
-                    if (!problems.containsKey(shard)) {
-                        purged.put(shard, base);
+                    Wipes.record(admin.client(), shard, members(shard), record, order);
+                    return null;
+                } catch (HawserException failure) {
+                    if (!failure.code().isPassing() || !deadline.pause()) {
+                        return failure.failure().message();
                     }
-                } catch (StoreException failure) {
-                    problems.put(shard, String.valueOf(failure.getMessage()));
+                    lookAtMembers();
                 }
-            });
-        }
-
-        /** After a recovery only the directory or only the shard may have a hold. The directory is asked now, since a purge can take hours. */
-        private @Nullable String objection(Strays lost, Directory directory, Base newest) {
-            Stream<String> ordered = list(admin, (_, node) -> new RuleCalls(admin.client()).all(node)).stream()
-                    .filter(rules -> !rules.holds().isEmpty()).map(TenantRules::tenant);
-            Stream<String> committed = newest.rulings().all().stream()
-                    .flatMap(each -> each.ruling() instanceof Hold hold && hold.held()
-                            ? Stream.of(hold.tenant())
-                            : Stream.empty());
-            Set<Id128> known = directory.tenants().stream().map(Tenant::id).collect(Collectors.toSet());
-            List<String> held = Stream.concat(ordered, committed).distinct().sorted().filter(name -> {
-                Tenant tenant = directory.tenant(name);
-                // A tenant that was lost and created again has its earlier events under an id that the directory lacks.
-                return (tenant == null || tenant.shards().shards().contains(newest.shard()))
-                        && lost.mayHaveEventsOf(
-                                id -> !known.contains(id) || (tenant != null && id.equals(tenant.id())));
-            }).toList();
-            if (!held.isEmpty()) {
-                return "they must stay while there is a hold on tenant " + String.join(", ", held);
             }
-            return dropsLostHistory ? null : ShardPurge.Consent.WITHHELD.objection(lost);
         }
-    }
 
-    private void count(int shard, ShardPurge.Outcome outcome) {
-        rewritten.addAndGet(outcome.rewritten());
-        deleted.addAndGet(outcome.deleted());
-        String problem = outcome.problem();
-        if (problem != null) {
-            problems.put(shard, problem);
+        @Override
+        public long begunThrough(int shard) {
+            Deadline deadline = deadline();
+            try {
+                do {
+                    List<PurgeProgress> answers = Wipes.progress(admin.client(), shard, members(shard));
+                    if (!answers.isEmpty()) {
+                        return answers.stream().mapToLong(PurgeProgress::begun).max().orElseThrow();
+                    }
+                    lookAtMembers();
+                } while (deadline.pause());
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+            }
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "no majority of its members answers");
+        }
+
+        private List<Integer> members(int shard) {
+            return Objects.requireNonNull(topology).placement(shard).current();
+        }
+
+        private synchronized void lookAtMembers() throws InterruptedException {
+            topology = Waiting.outlast(deadline(), admin::directory).topology();
+        }
+
+        @Override
+        public synchronized Set<String> heldTenants() {
+            return list(admin, (_, node) -> new RuleCalls(admin.client()).all(node)).stream()
+                    .filter(rules -> !rules.holds().isEmpty()).map(TenantRules::tenant).collect(Collectors.toSet());
+        }
+
+        @Override
+        public void forEach(Collection<Integer> shards, ShardStep step) throws IOException, InterruptedException {
+            Parallel.forEach(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE), shards,
+                    shard -> {
+                        terminal().progress("purging shard " + shard + " in the archive");
+                        step.take(shard);
+                    });
         }
     }
 
@@ -237,12 +223,16 @@ public final class ArchivePurge extends AdminCommand {
                 + Terminal.printable(nodes.firstEntry().getValue()) + ")";
     }
 
-    private void report(int shards, NavigableMap<Integer, String> nodesLeft) {
-        List<String> lines = problems.entrySet().stream().map(each -> "shard " + each.getKey() + ": " + each.getValue())
-                .toList();
-        if (json()) {
-            print(new Purged(lines.isEmpty() && nodesLeft.isEmpty(), shards, rewritten.get(), deleted.get(), nodesLeft,
-                    lines), "");
+    private void report(Purge.Result result) {
+        NavigableMap<Integer, String> nodesLeft = result.nodesLeft();
+        List<String> lines = result.problems().entrySet().stream()
+                .map(each -> "shard " + each.getKey() + ": " + each.getValue()).toList();
+        if (!result.reachedTheStore() && !nodesLeft.isEmpty()) {
+            throw CliException
+                    .failed("the archive is not purged yet, since " + describe(nodesLeft) + "; run this again");
+        } else if (json()) {
+            print(new Purged(result.isGone(), result.shards(), result.rewritten(), result.deleted(), nodesLeft, lines),
+                    "");
         }
         if (!lines.isEmpty()) {
             lines.stream().skip(1).forEach(problem -> say(Terminal.printable(problem)));
@@ -251,11 +241,16 @@ public final class ArchivePurge extends AdminCommand {
         } else if (!nodesLeft.isEmpty()) {
             throw CliException.failed("the archive and the other nodes are purged, but " + describe(nodesLeft)
                     + "; run this again when every node answers");
+        } else if (result.withheld() != null) {
+            throw CliException
+                    .failed("the nodes and the archive are purged, but nothing is called gone: " + result.withheld());
         }
-        say(shards == 0
+        say(result.shards() == 0
                 ? "Nothing has been removed, so there is nothing to purge."
-                : "Every removal so far is gone from the nodes and the archive. In " + Names.count(shards, "shard")
-                        + ", this rewrote "
-                        + Names.count(rewritten.get(), "object") + " and deleted " + deleted + " more.");
+                : "Every removal so far is gone from the nodes and the archive. In "
+                        + Names.count(result.shards(), "shard")
+                        + ", this rewrote " + Names.count(result.rewritten(), "object") + " and deleted "
+                        + result.deleted()
+                        + " more.");
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code archive set}. */
@@ -25,6 +26,9 @@ public final class ArchiveSet extends AdminCommand {
 
     @Parameters(paramLabel = "URL", description = StoreOptions.URL)
     private String url = "";
+
+    @Option(names = "--done", description = "End the move to this place: nothing more will be copied from the old one. Until then no purge calls anything gone.")
+    private boolean done;
 
     @Mixin
     private StoreOptions stores = new StoreOptions();
@@ -46,6 +50,11 @@ public final class ArchiveSet extends AdminCommand {
         ArchiveSummary archive = ArchiveSummary.of(status);
         ArchiveLocation now = archive.location();
         boolean moves = now != null && !now.equals(next);
+        if (done) {
+            admin.awaitSpread(admin.order(List.of(new Change.EndArchiveMove(next))));
+            printRow(new Result(next.toString(), null), "The move to " + next + " has ended. Copy nothing more there.");
+            return;
+        }
         // One that has archived nothing, as after a mistyped first URL, may simply be pointed elsewhere.
         if (now == null || (moves && archive.isSurelyEmpty())) {
             stores.create(next, admin.cluster());
@@ -58,11 +67,17 @@ public final class ArchiveSet extends AdminCommand {
                 StoreOptions.probe(store);
             }
         }
-        admin.awaitSpread(admin.order(List.of(new Change.SetArchive(next))));
+        boolean hasMoves = status.level() >= Build.FIFTH_LEVEL;
+        admin.awaitSpread(admin.order(hasMoves && moves && archive.isSurelyEmpty()
+                ? List.of(new Change.SetArchive(next), new Change.EndArchiveMove(next))
+                : List.of(new Change.SetArchive(next))));
         printRow(new Result(next.toString(), moves ? String.valueOf(now) : null),
                 "The archive is " + next + ". " + (moves
                         ? "Now copy again what the old one has gained, deleting nothing. Keep it until `hawser archive verify` passes."
                         : "Only a purge may delete or change anything in it."));
+        if (hasMoves && moves && !archive.isSurelyEmpty()) {
+            say("Then run this again with --done.");
+        }
         stores.reminder(next).lines().forEach(this::say);
         say("`hawser archive flush` shows that the nodes can use it.");
     }

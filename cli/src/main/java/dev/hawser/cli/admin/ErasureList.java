@@ -1,18 +1,11 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
-import dev.hawser.admin.Answers;
-import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.ErasurePage;
 import dev.hawser.admin.Wipes;
-import dev.hawser.archive.pages.PurgeMarks;
-import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.archive.StoreOptions;
-import dev.hawser.cli.support.Terminal;
-import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.Removal;
 import java.io.IOException;
 import java.time.Instant;
@@ -39,7 +32,9 @@ public final class ErasureList extends AdminCommand {
     @Parameters(paramLabel = "TENANT", description = "The tenant's name.")
     private String tenant = "";
 
+    /** It no longer reads the store, and callers may still pass these. */
     @Mixin
+    @SuppressWarnings("UnusedVariable")
     private StoreOptions stores = new StoreOptions();
 
     @Override
@@ -59,7 +54,8 @@ public final class ErasureList extends AdminCommand {
         if (!nodes.silent().isEmpty()) {
             terminal().note("hawser: nothing is shown as gone while these nodes do not answer: " + nodes.silent());
         }
-        Map<Integer, Long> gone = alsoFromStore(admin, nodes.silent().isEmpty() ? nodes.through() : Map.of(), members);
+        Map<Integer, Long> gone = new TreeMap<>(nodes.silent().isEmpty() ? nodes.through() : Map.of());
+        gone.replaceAll((shard, wiped) -> wiped == 0 ? 0 : Math.min(wiped, recorded(admin, shard, members.get(shard))));
         byShard.forEach((shard, items) -> items.forEach(item -> {
             Removal removal = item.removal();
             Listed listed = new Listed(Instant.ofEpochSecond(item.timeMillis() / 1000).toString(),
@@ -71,36 +67,13 @@ public final class ErasureList extends AdminCommand {
         }));
     }
 
-    /** By shard, the index through which removals have left the store as well as the nodes. */
-    private Map<Integer, Long> alsoFromStore(Admin admin, Map<Integer, Long> fromNodes, List<List<Integer>> members)
-            throws IOException {
-        Map<Integer, Long> gone = new TreeMap<>(fromNodes);
-        gone.values().removeIf(through -> through == 0);
-        if (!gone.isEmpty()) {
-            ClusterStatus status = admin.status();
-            ArchiveLocation place = ArchiveStatusCommand.requireLocation(status);
-            try (ObjectStore store = stores.open(place, admin.cluster())) {
-                gone.replaceAll((shard, through) -> PurgeMarks
-                        .gone(new ShardObjects(store, admin.cluster(), shard), place)
-                        .map(PurgeMarks.Mark::through).filter(marked -> marked <= through).findFirst().orElse(0L));
-            }
-            gone.replaceAll((shard, marked) -> Math.min(marked, confirmed(admin, status, shard, members.get(shard))));
+    /** A node's disk may have been put back since, so the record is not enough by itself. */
+    private long recorded(Admin admin, int shard, List<Integer> members) {
+        List<PurgeProgress> answers = Wipes.progress(admin.client(), shard, members);
+        if (answers.isEmpty()) {
+            terminal().note("hawser: nothing of shard " + shard
+                    + " is shown as gone, since no majority of its members says how far it is purged");
         }
-        return gone;
-    }
-
-    /** Only a member can tell whether a mark is of its own log, and one of the release before cannot. */
-    private long confirmed(Admin admin, ClusterStatus status, int shard, List<Integer> members) {
-        if (members.stream().map(status.reports()::get)
-                .allMatch(report -> report != null && report.version().newestLevel() < Build.FIFTH_LEVEL)) {
-            return Long.MAX_VALUE;
-        }
-        Answers<Long> answers = new Wipes(admin.calls()).goneFromStore(shard, members);
-        if (answers.given().isEmpty()) {
-            terminal().note(
-                    "hawser: nothing of shard " + shard + " is shown as gone, since no member could check the archive: "
-                            + Terminal.printable(answers.failed().toString()));
-        }
-        return answers.given().values().stream().mapToLong(Long::longValue).max().orElse(0);
+        return answers.stream().mapToLong(PurgeProgress::gone).min().orElse(0);
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.purge.PurgeSite;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.archive.ClusterComparison;
 import dev.hawser.cli.archive.CutReport;
@@ -11,7 +12,6 @@ import dev.hawser.cli.archive.Survey;
 import dev.hawser.cli.proofs.TrustRoots;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
-import dev.hawser.directory.Directory;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.restore.Cut;
@@ -21,18 +21,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The newest base of each of some shards, as the archive itself proves it, in the history that a running cluster is in. */
-record NewestBases(Directory directory, NavigableMap<Integer, Base> byShard) {
+final class NewestBases {
+    private NewestBases() {}
+
     /** Leaves out a shard with nothing archived. It fails on any doubt, since objects are deleted on its word. */
-    static NewestBases read(Admin admin, ClusterStatus status, ObjectStore store, TrustRoot root, Set<Integer> shards,
+    static PurgeSite.Archived read(Admin admin, ClusterStatus status, ObjectStore store, TrustRoot root,
+            Set<Integer> shards,
             Terminal terminal)
             throws IOException, InterruptedException {
         int era = ArchiveSummary.of(status).era();
@@ -61,10 +60,6 @@ record NewestBases(Directory directory, NavigableMap<Integer, Base> byShard) {
         NavigableMap<Integer, Base> byShard = new TreeMap<>();
         found.cuts().stream().flatMap(cut -> Stream.ofNullable(cut.certified())).map(Cut.Certified::base)
                 .forEach(base -> byShard.put(base.shard(), base));
-        return new NewestBases(found.archived().directory(), byShard);
-    }
-
-    NavigableSet<Integer> shardsWhere(Predicate<Base> wanted) {
-        return byShard.values().stream().filter(wanted).map(Base::shard).collect(Collectors.toCollection(TreeSet::new));
+        return new PurgeSite.Archived(found.archived().directory(), byShard);
     }
 }

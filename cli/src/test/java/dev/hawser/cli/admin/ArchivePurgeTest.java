@@ -46,6 +46,9 @@ class ArchivePurgeTest {
             assertReads(cluster, "12", 1, 2, 3);
             Vaults.copy(vault, next);
             assertTrue(cluster.ok("erasure list leaver").out().contains(" hidden "));
+            cluster.refused(PURGE, "--done");
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" hidden "));
+            cluster.ok("archive set " + next + " --done");
             cluster.ok(PURGE);
             assertTrue(cluster.ok("erasure list leaver").out().contains(" gone "));
             assertEquals(List.of(), withSecret(next));
@@ -90,12 +93,11 @@ class ArchivePurgeTest {
             writeAndDelete(cluster);
             cluster.stop(3);
             cluster.refused(PURGE, "node 3 may still hold removed events");
-            assertTrue(
-                    Vaults.files(dir.resolve("vault")).stream().noneMatch(file -> file.toString().contains("/gone-")));
             assertEquals(List.of(), withSecret(dir.resolve("vault")));
 
             cluster.start(3);
             cluster.awaitAtRest();
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" hidden "));
             cluster.ok(PURGE);
             assertEquals(List.of(), withSecret(dir.resolve("vault")));
             assertReads(cluster, "12", 1, 2, 3);

@@ -11,6 +11,7 @@ import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.node.config.Bundle;
+import dev.hawser.storage.disk.DataFile;
 import dev.hawser.testkit.Programs;
 import dev.hawser.testkit.S3Server;
 import java.io.IOException;
@@ -61,6 +62,10 @@ class GoneTest {
 
             cluster.ok("archive purge --archive-credentials " + keys);
             assertEquals(List.of(), Markers.find(cluster.dir, REMOVED));
+            try (Stream<Path> files = Files.list(cluster.bundle(1).resolve("data"))) {
+                assertEquals(List.of(),
+                        files.filter(file -> !DataFile.isListed(file.getFileName().toString())).toList());
+            }
             Path objects = download(bucket);
             assertEquals(List.of(), Markers.find(objects, REMOVED));
             assertHolds(objects, KEPT);

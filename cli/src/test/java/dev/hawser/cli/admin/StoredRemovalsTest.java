@@ -47,7 +47,7 @@ class StoredRemovalsTest {
         if (upgraded) {
             cluster.ok("cluster upgrade");
         }
-        assertReadsAndPurges(cluster);
+        assertReadsAndPurges(cluster, upgraded);
     }
 
     @Test
@@ -59,13 +59,20 @@ class StoredRemovalsTest {
             restored.awaitSaying("retention resume");
             restored.ok("retention resume");
             restored.awaitAtRest();
-            assertReadsAndPurges(restored);
+            assertReadsAndPurges(restored, false);
         }
     }
 
-    private void assertReadsAndPurges(OperatedCluster serving) throws IOException {
+    private void assertReadsAndPurges(OperatedCluster serving, boolean upgraded) throws IOException {
         assertNotEquals(List.of(), Markers.find(archive, HIDDEN));
         assertReads(serving);
+        if (!upgraded) {
+            serving.refused("archive purge --timeout 120", "nothing is called gone: that needs level 5");
+            assertEquals(List.of(), Markers.find(archive, HIDDEN));
+            assertEquals(List.of(), Markers.find(serving.dir, HIDDEN));
+            assertReads(serving);
+            serving.ok("cluster upgrade");
+        }
         serving.ok("archive purge --timeout 120");
         assertEquals(List.of(), Markers.find(archive, HIDDEN));
         assertEquals(List.of(), Markers.find(serving.dir, HIDDEN));

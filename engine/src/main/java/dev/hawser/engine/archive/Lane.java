@@ -3,6 +3,7 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.history.ArchiveHealth;
+import dev.hawser.engine.history.WorkUnderWay;
 import dev.hawser.engine.loop.Budget;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.Repairs;
@@ -34,6 +35,7 @@ final class Lane {
     private final Loop loop;
     private final Repairs repairs;
     private final ArchiveHealth health;
+    private final WorkUnderWay underWay;
     private final int atOnce;
     private final ArrayDeque<Job<?>> waiting = new ArrayDeque<>();
     private int running;
@@ -43,6 +45,12 @@ final class Lane {
     private volatile double share = 1;
 
     Lane(ShardSet set, int atOnce) {
+        this(set, atOnce, new WorkUnderWay());
+    }
+
+    /** @param underWay hears of each job */
+    Lane(ShardSet set, int atOnce, WorkUnderWay underWay) {
+        this.underWay = underWay;
         loop = set.loop;
         repairs = set.repairs;
         health = set.histories.health;
@@ -96,6 +104,7 @@ final class Lane {
         private final Supplier<@Nullable T> step;
         private final BooleanSupplier wanted;
         private final Consumer<@Nullable T> then;
+        private final Runnable ended = underWay.begin();
         private final @Nullable ObjectStore store = loop.platform.archive();
 
         Job(int shard, Urgency urgency, Supplier<@Nullable T> step, BooleanSupplier wanted,
@@ -195,6 +204,7 @@ final class Lane {
 
         private void end(@Nullable T result) {
             health.trying(work, false);
+            ended.run();
             running--;
             then.accept(result);
             tick();

@@ -28,11 +28,11 @@ final class Lanes {
         offers = new Lane(set, 4);
         directory = new Lane(set, 2);
         lags = new Lane(set, 1);
-        cuts = new Lane(set, 1);
+        cuts = new Lane(set, 1, set.histories.underWay);
         checks = new Lane(set, 1);
         trims = new Lane(set, Math.clamp((int) set.loop.settings.cores() / 2, 2, 4));
         readBacks = new Lane(set, 4);
-        rebuilds = new Lane(set, 1);
+        rebuilds = new Lane(set, 1, set.histories.underWay);
         scrubs = new Lane(set, 1);
         reserve = new Lane(set, 1);
         firstSearches = new Lane(set, 32);

@@ -24,6 +24,7 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Coverage;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.StoredBase;
@@ -204,7 +205,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
 
     /** Returns false if this log does not give the volume, which another member's may, or if that could undo a purge. */
     private boolean begin(Target target) {
-        if (purges.mayHaveReached() >= target.end) {
+        if (loop.store.rulings(objects.shard()).purgedThrough(PurgeRecord.Stage.BEGUN) >= target.end
+                || purges.mayHaveReached() >= target.end) {
             return false;
         }
         Base previous = target.previous.equals(Hash.ZERO) ? null : objects.base(target.previous);

@@ -16,6 +16,8 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,7 @@ public final class Histories {
     /** The same for the lookups of an append on a thread that must not wait for the disk. */
     public final History inMemory;
     public final ArchiveHealth health;
+    public final WorkUnderWay underWay = new WorkUnderWay();
     final Loop loop;
     private final Waits deadlines;
     final PageCache indexPages;
@@ -151,11 +154,25 @@ public final class Histories {
         return failure;
     }
 
+    /** Drops the caches and returns true, once nothing is left of the work on the archive that was under way when this purge first asked. */
+    public boolean settle(long asker) {
+        boolean hasEnded = underWay.hasEnded(asker);
+        if (hasEnded) {
+            dropCaches();
+        }
+        return hasEnded;
+    }
+
     /** After a purge, since a page may hold removed events beside others. */
     public void dropCaches() {
         indexPages.clear();
         volumePages.clear();
         spool.clear();
+        try {
+            loop.store.trims().clearShelf();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         otherCache.run();
     }
 
@@ -187,7 +204,14 @@ public final class Histories {
             overdue.run();
         });
         boolean queued = loop.platform.offloadArchive(payer,
-                () -> wait.run(() -> reader.accept(new History(this, wait, History.Kind.TURN))));
+                () -> wait.run(() -> {
+                    Runnable end = underWay.begin();
+                    try {
+                        reader.accept(new History(this, wait, History.Kind.TURN));
+                    } finally {
+                        end.run();
+                    }
+                }));
         if (queued) {
             loop.post(() -> deadlines.until(loop.now() + loop.timeouts.archiveRead(), () -> {}, () -> expire(wait)));
         }

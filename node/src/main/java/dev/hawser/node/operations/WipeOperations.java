@@ -1,10 +1,9 @@
 package dev.hawser.node.operations;
 
 import dev.hawser.admin.Wipes;
+import dev.hawser.api.EraseOrder;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.archive.purge.ShardPurge;
-import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
@@ -12,7 +11,7 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.LocalWipe;
 import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.wire.WireReader;
@@ -36,7 +35,11 @@ record WipeOperations(Engine engine, Path data) {
     void register(Operations operations) {
         operations.registerForAdmins(Wipes.WIPE, (_, call) -> wipe(call.body()));
         operations.registerForAdmins(Wipes.GONE_THROUGH, (_, call) -> goneThrough(call.body()), Access.MONITOR);
-        operations.registerForAdmins(Wipes.GONE_FROM_STORE, (_, call) -> goneFromStore(call.body()), Access.MONITOR);
+        operations.registerForAdmins(Wipes.SETTLE, (_, call) -> new Reply.Result(new WireWriter()
+                .bool(engine.histories().settle(WireReader.whole(call.body(), WireReader::i64))).toBytes()));
+        operations.registerForAdmins(Wipes.RECORD, (_, call) -> record(new WireReader(call.body())));
+        operations.registerForAdmins(Wipes.PROGRESS, operations.onceCurrent((_, call) -> progress(call.body())),
+                Access.MONITOR);
         operations.registerForAdmins(Wipes.DROP_CACHES, (_, _) -> {
             engine.histories().dropCaches();
             return new Reply.Result(new byte[0]);
@@ -76,18 +79,18 @@ record WipeOperations(Engine engine, Path data) {
         return Math.min(trims.goneThrough(shard), own == null ? Long.MAX_VALUE : own.base().sweptThrough());
     }
 
-    private Reply goneFromStore(byte[] body) {
+    private Reply record(WireReader in) throws InterruptedException {
+        int shard = Shards.read(in);
+        requireShards(List.of(shard));
+        ProofOperations.fromMajority(shard, engine.commitPurge(shard, PurgeRecord.read(in), EraseOrder.read(in)));
+        return new Reply.Result(new byte[0]);
+    }
+
+    private Reply progress(byte[] body) throws InterruptedException {
         int shard = WireReader.whole(body, Shards::read);
         requireShards(List.of(shard));
-        StoredBase own = engine.store().trims().base(shard);
-        ArchiveLocation place = engine.directory().archive();
-        try {
-            return new Reply.Result(new WireWriter().number(own == null || place == null
-                    ? 0
-                    : ShardPurge.goneThrough(engine.histories().objects(shard), place, own.base())).toBytes());
-        } catch (StoreException failure) {
-            return Reply.Failure.ofTheArchive(String.valueOf(failure.getMessage()));
-        }
+        return new Reply.Result(
+                ProofOperations.fromMajority(shard, engine.purgeProgress(shard)).write(new WireWriter()).toBytes());
     }
 
     private void requireShards(Collection<Integer> shards) {

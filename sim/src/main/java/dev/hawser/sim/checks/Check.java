@@ -32,7 +32,7 @@ public abstract class Check implements Watcher {
     public static void installAll(World world) {
         List.of(new OneOrder(world), new Durable(world), new OnlyProvenEntries(world), new ReadYourWrites(world),
                 new MinorityRefuses(world), new ExactlyOnce(world), new Atomicity(world), new Isolation(world),
-                new Freezes(world), new OnlyOrderedIsRemoved(world), new RemovedIsHidden(world),
+                new Freezes(world), new OnlyOrderedIsRemoved(world), new RemovedIsHidden(world), new GoneIsGone(world),
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
                 new BatchOrder(world),

@@ -3,200 +3,98 @@ package dev.hawser.sim.faults;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.archive.store.MemoryStore;
-import dev.hawser.archive.store.StoreException;
-import dev.hawser.directory.topology.Topology;
-import dev.hawser.engine.archive.Archiver;
-import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.Removal;
-import dev.hawser.protocol.log.RulingEntry;
-import dev.hawser.sim.world.Boot;
-import dev.hawser.sim.world.History;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.sim.checks.GoneIsGone;
+import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
-import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
-/** Takes one shard after another through the steps of {@code archive purge}. Faults may stop it anywhere. */
+/** Runs purges two at a time, which pause and die at any step, and moves the archive under them. */
 public final class Purger {
-    private static final Pattern MARKER = Pattern.compile("<secret \\d+>");
     private static final int TRIES = 20;
 
     private final World world;
-    private final MemoryStore store;
+    private final Dice dice;
+    private final Operator operator;
+    private final List<PurgeCommand> commands = new ArrayList<>();
     private boolean running;
-    private int underWay;
+    private boolean isMoving;
+    private int moves;
 
-    public Purger(World world) {
+    public Purger(World world, Operator operator) {
         this.world = world;
-        store = (MemoryStore) world.archive.faultless();
+        this.operator = operator;
+        dice = world.dice;
     }
 
-    /** For an event's id or data, which no file may have once the event is purged. */
-    public static String marker(int number) {
-        return "<secret " + number + ">";
-    }
-
-    /** Two purges run at once. */
     public void start() {
         running = true;
-        purgeAny();
-        purgeAny();
+        purgeAgain();
+        purgeAgain();
+        if (dice.oneIn(2)) {
+            world.scheduler.after(dice.nextLong(10 * SECOND), this::move);
+        }
     }
 
     public void stop() {
         running = false;
     }
 
-    private void purgeAny() {
+    private void purgeAgain() {
         if (running) {
-            new Purge(world.dice.nextInt(world.shape.shards()),
-                    () -> world.scheduler.after(world.dice.spread(10 * MILLI, 2 * SECOND), this::purgeAny)).begin();
+            commands.add(new PurgeCommand(world, dice.oneIn(2), this::stumble,
+                    () -> world.scheduler.after(dice.spread(10 * MILLI, 2 * SECOND), this::purgeAgain)));
         }
     }
 
-    /** A sound cluster must be purged of every removal so far. */
+    private void stumble(PurgeCommand command, String step) {
+        boolean uploadsEdition = step.matches("put purged/\\d+/\\w+-\\d+/\\w+");
+        if (running && dice.oneIn(uploadsEdition ? 6 : 60)) {
+            world.trace(() -> "a purge stumbles before " + step);
+            if (dice.oneIn(3)) {
+                throw new PurgeCommand.Stopped("killed");
+            }
+            command.sleep(dice.spread(100 * MILLI, 60 * SECOND));
+        }
+    }
+
+    /** Both places are one store here. The second copy brings back what the old place had at the move. */
+    private void move() {
+        if (!running) {
+            return;
+        }
+        isMoving = true;
+        Map<String, byte[]> objects = ((MemoryStore) world.archive.faultless()).objects();
+        Map<String, byte[]> old = new TreeMap<>(objects);
+        ArchiveLocation next = ArchiveLocation.folder("/archive-" + ++moves);
+        operator.order(List.of(new Change.SetArchive(next)),
+                _ -> world.scheduler.after(dice.nextLong(30 * SECOND), () -> {
+                    old.forEach(objects::putIfAbsent);
+                    GoneIsGone.searchAgain(world);
+                    operator.order(List.of(new Change.EndArchiveMove(next)), _ -> isMoving = false);
+                }));
+    }
+
+    /** A sound cluster must be purged of every removal so far. A purge that is still paused must then bring nothing back. */
     public void requireGone() {
-        world.scheduler.runUntil(() -> underWay == 0, 600 * SECOND);
-        Set<String> removed = removedMarkers();
-        for (int shard = 0, tries = 0; shard < world.shape.shards(); tries++) {
-            Purge purge = new Purge(shard, () -> {});
-            purge.begin();
-            world.scheduler.runUntil(() -> underWay == 0, 600 * SECOND);
-            if (purge.trouble == null) {
-                shard++;
-                tries = 0;
+        world.scheduler.runUntil(() -> !isMoving, 600 * SECOND);
+        for (int tries = 0;; tries++) {
+            PurgeCommand command = new PurgeCommand(world, true, (_, _) -> {}, () -> {});
+            world.scheduler.runUntil(command::hasEnded, 600 * SECOND);
+            if (command.trouble() == null) {
+                break;
             } else if (tries == TRIES) {
-                throw new Violation("progress", "shard " + shard + " is not purged: " + purge.trouble);
-            } else {
-                world.scheduler.run(SECOND);
+                throw new Violation("progress", "the cluster is not purged: " + command.trouble());
             }
+            world.scheduler.run(SECOND);
         }
-        store.objects().forEach((name, bytes) -> requireNone(removed, name, bytes));
-        world.network.running().stream().filter(this::isMember).map(boot -> boot.machine)
-                .forEach(machine -> machine.disk.names()
-                        .forEach(name -> requireNone(removed, machine + "'s " + name, machine.disk.contents(name))));
-    }
-
-    private boolean isMember(Boot boot) {
-        Topology topology = world.history.directory().topology();
-        return topology.hasNode(boot.node()) && !topology.node(boot.node()).removed();
-    }
-
-    private Set<String> removedMarkers() {
-        Set<String> ids = new HashSet<>();
-        for (int shard = 0; shard < world.shape.shards(); shard++) {
-            List<History.Fact> log = world.history.log(shard);
-            for (History.Fact ruled : log) {
-                if (ruled.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof Removal removal) {
-                    log.forEach(fact -> fact.entry.events().stream()
-                            .filter(event -> removal.covers(fact.entry.body().owner(), event.stream(), event.index()))
-                            .forEach(event -> ids.add(event.event().id())));
-                }
-            }
-        }
-        return ids;
-    }
-
-    private static void requireNone(Set<String> removed, String file, byte[] bytes) {
-        MARKER.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).results().map(found -> found.group())
-                .filter(removed::contains).findFirst().ifPresent(marker -> {
-                    throw new Violation("gone means gone", file + " still has " + marker);
-                });
-    }
-
-    private final class Purge {
-        @Nullable
-        String trouble = "it does not end";
-        private final int shard;
-        private final Runnable ended;
-        private final ShardObjects objects;
-
-        Purge(int shard, Runnable ended) {
-            this.shard = shard;
-            this.ended = ended;
-            objects = new ShardObjects(world.archive, world.cluster(), shard);
-        }
-
-        void begin() {
-            underWay++;
-            archive(Archiver.Depth.SWEEP, swept -> {
-                if (swept.sweptThrough() == 0) {
-                    end(null);
-                } else {
-                    wipe(swept.sweptThrough(), world.scheduler.now() + 20 * SECOND);
-                }
-            });
-        }
-
-        private void wipe(long through, long deadline) {
-            List<Boot> left = world.network.running().stream()
-                    .filter(boot -> isMember(boot) && !boot.isPaused()
-                            && boot.store().trims().goneThrough(shard) < through)
-                    .toList();
-            if (left.isEmpty()) {
-                try {
-                    ShardPurge purge = new ShardPurge(objects, store);
-                    archive(Archiver.Depth.VOLUME,
-                            newest -> end(purge.run(newest, (_, _) -> true, ShardPurge.Consent.WITHHELD).problem()));
-                } catch (StoreException failure) {
-                    end(failure.getMessage());
-                }
-            } else if (world.scheduler.now() > deadline) {
-                end(left + " are not wiped through " + through);
-            } else {
-                left.forEach(boot -> {
-                    var _ = boot.engine().wipe(Map.of(shard, through));
-                });
-                world.scheduler.after(300 * MILLI, () -> wipe(through, deadline));
-            }
-        }
-
-        private void archive(Archiver.Depth depth, Consumer<Base> then) {
-            List<CompletableFuture<Void>> flushes = world.network.running().stream()
-                    .map(boot -> boot.engine().archiveFlush(shard, depth)).toList();
-            awaitBase(flushes, world.scheduler.now() + 10 * SECOND, then);
-        }
-
-        private void awaitBase(List<CompletableFuture<Void>> flushes, long deadline, Consumer<Base> then) {
-            if (flushes.stream().anyMatch(flush -> flush.state() == Future.State.SUCCESS)) {
-                try {
-                    world.history.log(shard).reversed().stream()
-                            .flatMap(fact -> Stream.ofNullable(
-                                    fact.entry.body() instanceof ControlEntry control ? control.archived() : null))
-                            .findFirst().ifPresentOrElse(newest -> then.accept(objects.base(newest.statement().base())),
-                                    () -> end(null));
-                } catch (StoreException failure) {
-                    end(failure.getMessage());
-                }
-            } else if (world.scheduler.now() > deadline || flushes.stream().allMatch(Future::isDone)) {
-                end("it is not archived");
-            } else {
-                world.scheduler.after(50 * MILLI, () -> awaitBase(flushes, deadline, then));
-            }
-        }
-
-        private void end(@Nullable String why) {
-            world.trace(() -> "purge of shard " + shard + ": " + Objects.toString(why, "done"));
-            if (why == null) {
-                world.network.running().forEach(boot -> boot.engine().histories().dropCaches());
-            }
-            trouble = why;
-            underWay--;
-            ended.run();
-        }
+        world.scheduler.runUntil(() -> commands.stream().allMatch(PurgeCommand::hasEnded), 600 * SECOND);
+        GoneIsGone.searchAgain(world);
     }
 }

@@ -22,8 +22,8 @@ import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.TimeMark;
+import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.faults.Operator;
-import dev.hawser.sim.faults.Purger;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
@@ -125,8 +125,8 @@ public final class Remover {
         Request.Append append = !account.sent.isEmpty() && dice.oneIn(4)
                 ? dice.pick(account.sent)
                 : new Request.Append(account.writer, account.tenant, stream, Request.Append.ANY_VERSION,
-                        List.of(Event.binary(Purger.marker(++events), "",
-                                Purger.marker(events).repeat(dice.nextInt(30)).getBytes(StandardCharsets.UTF_8))));
+                        List.of(Event.binary(GoneIsGone.marker(++events), "",
+                                GoneIsGone.marker(events).repeat(dice.nextInt(30)).getBytes(StandardCharsets.UTF_8))));
         account.sent.add(append);
         send(account, append);
     }

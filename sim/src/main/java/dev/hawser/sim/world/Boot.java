@@ -65,6 +65,8 @@ public final class Boot implements Platform {
     private long readDelayNanos;
     /** Negative but in a read of the archive, whose clock shows the time that its own calls have taken. */
     private long owedBeforeRead = -1;
+    private long tasksUntilDelay;
+    private long taskDelayNanos;
     private long suspendedAt = NEVER;
     private long suspendedNanos;
     private int restlessTurns;
@@ -263,6 +265,12 @@ public final class Boot implements Platform {
         return clock.nanos() + archiveReadNanos();
     }
 
+    /** Has the nth next step of this node's own work on the archive take so much longer to reach the store. */
+    public void delayArchiveTask(int nth, long nanos) {
+        tasksUntilDelay = nth;
+        taskDelayNanos = nanos;
+    }
+
     /** For how long the read that is running has waited for the archive, or 0 if none is. */
     public long archiveReadNanos() {
         return owedBeforeRead < 0 ? 0 : world.archiveDelayNanos - owedBeforeRead;
@@ -332,7 +340,9 @@ public final class Boot implements Platform {
     @Override
     public void offloadArchive(Runnable task) {
         // A task cannot wait here, so a slow call delays the task after it.
-        later(world.vary(world.shape.syncNanos()) + world.archiveDelayNanos, task);
+        later(world.vary(world.shape.syncNanos()) + world.archiveDelayNanos
+                + (--tasksUntilDelay == 0 ? taskDelayNanos : 0),
+                task);
         world.archiveDelayNanos = 0;
     }
 

@@ -50,12 +50,12 @@ class PurgesTest {
             ShardPurge purge = begin(s);
             Base newest = flush(s, Archiver.Depth.VOLUME);
             s.world.archive.hide(name -> name.matches(EDITION));
-            assertNotNull(purge.run(newest, (_, _) -> true, ShardPurge.Consent.WITHHELD).damage());
+            assertNotNull(WipesTest.purge(purge, newest));
             Archiving.objects(s).keySet().removeIf(name -> name.matches(EDITION));
             s.world.archive.heal();
             assertReads(s, 1);
 
-            assertNull(purge.run(newest, (_, _) -> true, ShardPurge.Consent.WITHHELD).damage());
+            assertNull(WipesTest.purge(purge, newest));
             assertEquals(List.of(), markedObjects(s));
             assertReads(s, 1);
         });
@@ -70,7 +70,7 @@ class PurgesTest {
             appendToNeighbour(s, "second");
             wipe(s, flush(s, Archiver.Depth.VOLUME).end().index(), s.nodes);
 
-            assertNull(purge.run(newest, (_, _) -> true, _ -> null).damage());
+            assertNull(WipesTest.purge(purge, newest));
             assertReads(s, 2);
         });
     }
@@ -102,8 +102,7 @@ class PurgesTest {
             assertNotNull(Archiving.objects(s).remove(objects(s).baseName(swept.digest())));
             wipe(s, swept.sweptThrough(), s.nodes);
 
-            assertNull(begin(s).run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, ShardPurge.Consent.WITHHELD)
-                    .damage());
+            assertNull(WipesTest.purge(begin(s), flush(s, Archiver.Depth.VOLUME)));
             assertEquals(List.of(), markedObjects(s));
         });
     }

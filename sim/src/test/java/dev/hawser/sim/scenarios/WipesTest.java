@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node says that entries are gone only while none of its files has them, and gives up none that the archive lacks. */
 class WipesTest {
-    private static final String MARKER = "jane.doe@example.org";
+    static final String MARKER = "jane.doe@example.org";
 
     @Test
     void entriesLeaveEveryDiskAndAreReadFromTheArchive() {
@@ -230,7 +230,12 @@ class WipesTest {
     private static void purge(Stage s, long through) {
         wipe(s, through, s.nodes.stream().filter(node -> node.boot() != null).toList());
         ShardPurge purge = new ShardPurge(objects(s), (MemoryStore) s.world.archive.faultless());
-        purge.run(flush(s, Archiver.Depth.VOLUME), (_, _) -> true, ShardPurge.Consent.WITHHELD);
+        purge(purge, flush(s, Archiver.Depth.VOLUME));
+    }
+
+    /** The store's steps alone, with no record. Returns the damage, or null. */
+    static String purge(ShardPurge listed, Base newest) {
+        return listed.plan(newest, newest.sweptThrough()).run(newest, (_, _) -> true, () -> 0, 1).damage();
     }
 
     static Base flush(Stage s, Archiver.Depth depth) {

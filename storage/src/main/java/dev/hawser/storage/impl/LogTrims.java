@@ -9,6 +9,7 @@ import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.DataFile;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.WholeFiles;
@@ -32,8 +33,9 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
 
     static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
             Wiper wiper, StoreSettings settings) throws IOException {
-        return new LogTrims(disk, state, files, log, catalog, reader, wiper, new SlotFile(disk, state, "filters",
-                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)),
+        return new LogTrims(disk, state, files, log, catalog, reader, wiper,
+                new SlotFile(disk, state, DataFile.SHELF.names,
+                        Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)),
                 SpoolFolder.emptied(disk, state, settings.spoolBytes()));
     }
 
@@ -141,6 +143,12 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     @Override
     public void shelve(PageRef page, byte[] bytes) {
         filters.put(page, bytes);
+    }
+
+    @Override
+    public void clearShelf() throws IOException {
+        disk.delete(DataFile.SHELF.names);
+        disk.syncFolder();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.Residue;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.DataFile;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
@@ -119,6 +120,7 @@ public final class Wiper {
 
     private boolean finish(Wipe done) throws IOException {
         if (!isSaving) {
+            disk.delete(DataFile.SHELF.names);
             disk.syncFolder();
             catalog.residue.endWipe(done.present);
             wantsManifest.set(true);

@@ -1,0 +1,257 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.Shredder;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.accounts.TenantRules;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeRecord;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of {@code archive purge}, for the command and for the simulator. {@code journal/purge-records.md} has the reasons. */
+public final class Purge {
+    /** Their listings are in memory together. */
+    private static final int SHARDS_IN_A_ROUND = 256;
+    private static final int REMEMBERED_SIGNATURES = 1 << 12;
+
+    /**
+     * What it did, and what it left.
+     *
+     * @param shards how many have removals
+     * @param nodesLeft those that may still hold removed events, and why
+     * @param withheld why nothing was recorded as gone, if neither a node nor a shard's own problem says that; or null
+     */
+    public record Result(int shards, long rewritten, long deleted, NavigableMap<Integer, String> nodesLeft,
+            NavigableMap<Integer, String> problems, @Nullable String withheld, boolean reachedTheStore) {
+        public boolean isGone() {
+            return nodesLeft.isEmpty() && problems.isEmpty() && withheld == null;
+        }
+    }
+
+    /** How things stood at first. A move that ends later may have copied objects after they were looked for. */
+    private record Start(Hash cluster, Hash place, boolean isMoving, boolean hasRecords) {
+        static Start of(Directory directory) {
+            return new Start(directory.cluster(), directory.archivePlace(), directory.isArchiveMoving(),
+                    directory.level() >= Build.FIFTH_LEVEL);
+        }
+    }
+
+    private final PurgeSite site;
+    private final ObjectStore store;
+    private final Shredder shredder;
+    private final boolean dropsLostHistory;
+    private final long id;
+    private final NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
+    private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
+    /** The shards whose lost histories may have events of a tenant that the directory has lost, and that has been created again elsewhere. */
+    private final Set<Integer> doubtful = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, PurgeRecord> gone = new ConcurrentSkipListMap<>();
+    private final AtomicLong rewritten = new AtomicLong();
+    private final AtomicLong deleted = new AtomicLong();
+
+    /** No other run may have the same id. */
+    public Purge(PurgeSite site, ObjectStore store, Shredder shredder, boolean dropsLostHistory, long id) {
+        this.site = site;
+        this.store = store;
+        this.shredder = shredder;
+        this.dropsLostHistory = dropsLostHistory;
+        this.id = id;
+    }
+
+    public Result run(Set<Integer> all) throws IOException, InterruptedException {
+        PurgeSite.Archived first = site.archive(PurgeSite.Cut.NO_MORE, all);
+        Start start = Start.of(first.directory());
+        Set<Integer> removing = shardsWhere(first, base -> base.rulings().lastRemoval() > 0);
+        if (removing.isEmpty()) {
+            return result(0, null, false);
+        }
+        site.probe();
+        // From then on no mark counts by itself, so a forged one cannot stop the repair that a wipe may need.
+        forEach(shardsWhere(first, base -> removing.contains(base.shard()) && !base.rulings().hasPurges()),
+                shard -> commit(start, shard, ShardPurge.begun(base(first, shard), 0, start.place)));
+        if (!problems.isEmpty()) {
+            return result(removing.size(), null, false);
+        }
+
+        NavigableMap<Integer, Long> through = new TreeMap<>();
+        doubtful.addAll(shardsWhere(first, ShardPurge::followsALoss));
+        doubtful.forEach(shard -> through.put(shard, 0L));
+        PurgeSite.Archived swept = site.archive(PurgeSite.Cut.A_SWEPT_VOLUME, removing);
+        removing.forEach(shard -> through.put(shard, base(swept, shard).sweptThrough()));
+        PurgeSite.Unwiped unwiped = site.wipe(through);
+        if (!unwiped.busy().isEmpty()) {
+            // It may be keeping the last sound copy of a volume, which it can write again only until the store is purged.
+            nodesLeft.putAll(unwiped.busy());
+            return result(removing.size(), null, false);
+        }
+        nodesLeft.putAll(unwiped.all());
+        // What a deposed leader is still uploading must be in the listing.
+        site.settle().forEach(nodesLeft::putIfAbsent);
+        for (List<Integer> round : through.keySet().stream().gather(Gatherers.windowFixed(SHARDS_IN_A_ROUND))
+                .toList()) {
+            purgeStore(start, round, through);
+        }
+
+        String withheld = withheld(start);
+        if (withheld == null && nodesLeft.isEmpty() && doubtful.isEmpty() && !gone.isEmpty()) {
+            forEach(gone.keySet(), shard -> commit(start, shard, Objects.requireNonNull(gone.get(shard))));
+            site.archive(PurgeSite.Cut.A_VOLUME, Set.copyOf(gone.keySet()));
+        }
+        return result(removing.size(), withheld, true);
+    }
+
+    private void purgeStore(Start start, List<Integer> shards, Map<Integer, Long> through)
+            throws IOException, InterruptedException {
+        Map<Integer, ShardPurge> listed = new ConcurrentSkipListMap<>();
+        forEach(shards,
+                shard -> listed.put(shard, new ShardPurge(new ShardObjects(store, start.cluster, shard), shredder)));
+        if (listed.isEmpty()) {
+            return;
+        }
+        PurgeSite.Archived newest = site.archive(PurgeSite.Cut.A_VOLUME, Set.copyOf(listed.keySet()));
+        Map<Integer, ShardPurge.Planned> plans = new ConcurrentSkipListMap<>();
+        forEach(listed.keySet(), shard -> {
+            long swept = Objects.requireNonNull(through.get(shard));
+            ShardPurge.Planned plan = Objects.requireNonNull(listed.get(shard)).plan(base(newest, shard), swept);
+            if (!plan.strays.mayHaveEventsOf(isUnknown(newest.directory()))) {
+                doubtful.remove(shard);
+            }
+            if (swept > 0 || doubtful.contains(shard) || !plan.strays.mayBeLostHistory()) {
+                requireConsent(plan.strays, newest, shard);
+                commit(start, shard, plan.begun(start.place));
+                plans.put(shard, plan);
+            }
+        });
+        if (plans.isEmpty()) {
+            return;
+        }
+        PurgeSite.Archived begun = site.archive(PurgeSite.Cut.A_VOLUME, Set.copyOf(plans.keySet()));
+        Proofs proofs = new Proofs(begun.directory(), REMEMBERED_SIGNATURES);
+        forEach(plans.keySet(), shard -> {
+            ShardPurge.Planned plan = Objects.requireNonNull(plans.get(shard));
+            Base later = base(begun, shard);
+            if (start.hasRecords && later.rulings().purgedThrough(PurgeRecord.Stage.BEGUN) < Objects
+                    .requireNonNull(through.get(shard))) {
+                throw refusal("the archive does not show that the purge has begun");
+            }
+            requireConsent(plan.strays, begun, shard);
+            ShardPurge.Outcome outcome = plan.run(later, proofs::verifies,
+                    () -> start.hasRecords ? site.begunThrough(shard) : 0, id);
+            rewritten.addAndGet(outcome.rewritten());
+            deleted.addAndGet(outcome.deleted());
+            if (outcome.damage() != null) {
+                throw refusal(outcome.damage());
+            }
+        });
+        site.settle().forEach(nodesLeft::putIfAbsent);
+        forEach(plans.keySet(), shard -> {
+            gone.put(shard, Objects.requireNonNull(plans.get(shard)).gone(start.place));
+            doubtful.remove(shard);
+        });
+    }
+
+    /** After a recovery only the directory or only the shard may have a hold. The directory is asked now, since a purge can take hours. */
+    private void requireConsent(Strays lost, PurgeSite.Archived archived, int shard) {
+        if (!lost.mayBeLostHistory()) {
+            return;
+        }
+        Stream<String> committed = base(archived, shard).rulings().all().stream().flatMap(
+                each -> each.ruling() instanceof Hold hold && hold.held() ? Stream.of(hold.tenant()) : Stream.empty());
+        Stream<String> archivedHolds = archived.directory().rules().all().stream()
+                .filter(rules -> !rules.holds().isEmpty())
+                .map(TenantRules::tenant);
+        Predicate<Id128> isUnknown = isUnknown(archived.directory());
+        List<String> held = Stream.of(site.heldTenants().stream(), archivedHolds, committed).flatMap(names -> names)
+                .distinct().sorted().filter(name -> {
+                    Tenant tenant = archived.directory().tenant(name);
+                    // A tenant that was lost and created again has its earlier events under an id that the directory lacks, on any shard.
+                    return lost.mayHaveEventsOf(isUnknown)
+                            || (tenant != null && tenant.shards().contains(shard)
+                                    && lost.mayHaveEventsOf(tenant.id()::equals));
+                }).toList();
+        if (!held.isEmpty() || !dropsLostHistory) {
+            throw refusal("volumes that a recovery or a restore gave up may hold removed events; " + (held.isEmpty()
+                    ? "--drop-lost-history deletes them"
+                    : "they must stay while there is a hold on tenant " + String.join(", ", held)));
+        }
+    }
+
+    private static Predicate<Id128> isUnknown(Directory directory) {
+        Set<Id128> known = directory.tenants().stream().map(Tenant::id).collect(Collectors.toSet());
+        return tenant -> !known.contains(tenant);
+    }
+
+    private static @Nullable String withheld(Start start) {
+        if (!start.hasRecords) {
+            return "that needs level 5; run `hawser cluster upgrade`, and purge again";
+        }
+        return start.isMoving
+                ? "a copy from the archive's old place could bring events back; after the last copy, run `hawser archive set"
+                        + " URL --done`, and purge again"
+                : null;
+    }
+
+    private void commit(Start start, int shard, PurgeRecord record) throws InterruptedException {
+        String failure = start.hasRecords ? site.commit(shard, record) : null;
+        if (failure != null) {
+            throw refusal(failure);
+        }
+    }
+
+    /** A shard that has had a problem takes no further step. */
+    private void forEach(Collection<Integer> shards, PurgeSite.ShardStep step)
+            throws IOException, InterruptedException {
+        site.forEach(shards.stream().filter(shard -> !problems.containsKey(shard)).toList(), shard -> {
+            try {
+                step.take(shard);
+            } catch (StoreException failure) {
+                problems.put(shard, String.valueOf(failure.getMessage()));
+            }
+        });
+    }
+
+    private static Base base(PurgeSite.Archived archived, int shard) {
+        Base base = archived.byShard().get(shard);
+        if (base == null) {
+            throw refusal("the archive shows no volume of shard " + shard);
+        }
+        return base;
+    }
+
+    private static StoreException refusal(String why) {
+        return new StoreException(StoreException.Kind.UNAVAILABLE, why);
+    }
+
+    private static Set<Integer> shardsWhere(PurgeSite.Archived archived, Predicate<Base> wanted) {
+        return archived.byShard().values().stream().filter(wanted).map(Base::shard)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Result result(int shards, @Nullable String withheld, boolean reachedTheStore) {
+        return new Result(shards, rewritten.get(), deleted.get(), nodesLeft, problems, withheld, reachedTheStore);
+    }
+}

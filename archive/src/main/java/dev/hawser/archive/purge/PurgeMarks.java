@@ -1,0 +1,44 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.wire.WireReader;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Objects whose names point readers at the base that shows a purge. Anyone who can write to the store can add one, so a mark proves
+ * nothing: see {@link LastPurge.Search}.
+ */
+public final class PurgeMarks {
+    private static final String BEGUN = "begun/";
+    private static final Pattern NAME = Pattern.compile(".*/([0-3][0-9a-f]{15})-([0-9a-f]{64})");
+    /** With those that only earlier releases wrote. */
+    private static final Pattern ANY = Pattern.compile("purged/[0-9]+/(begun|done|gone-[0-9a-f]{16})/[^/]+");
+
+    private PurgeMarks() {}
+
+    /** The base that a mark names, and where it says that this ends. */
+    record Mark(long through, Hash base) {}
+
+    /** The newest first. */
+    static Stream<Mark> begun(ShardObjects objects) {
+        return objects.store().stream(ShardObjects.purgedFolder(objects.shard()) + BEGUN, "")
+                .map(item -> NAME.matcher(item.name())).filter(Matcher::matches)
+                .map(name -> new Mark(WireReader.MAX_NUMBER - HexFormat.fromHexDigitsToLong(name.group(1)),
+                        Hash.parse(name.group(2))));
+    }
+
+    public static void pointAt(ShardObjects objects, Base base) {
+        objects.put(ShardObjects.purgedFolder(base.shard()) + BEGUN
+                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - base.end().index()) + "-" + base.digest(),
+                new byte[]{'\n'}, 1);
+    }
+
+    static boolean isOne(String name) {
+        return ANY.matcher(name).matches();
+    }
+}

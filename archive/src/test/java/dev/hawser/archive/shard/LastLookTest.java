@@ -1,0 +1,103 @@
+package dev.hawser.archive.shard;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.archive.store.Shredder;
+import dev.hawser.archive.store.StoreException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A purge says that events are gone only if it can account for all that the store has. */
+class LastLookTest {
+    private final RemovingShard removing = new RemovingShard();
+    private final SampleShard shard = removing.shard;
+
+    @Test
+    void whatItDoesNotKnowIsNamedAndStays() {
+        removing.removeOfEachScope();
+        for (String name : List.of("shards/3/notes.txt", "purged/3/copies/of-an-object")) {
+            removing.stored.put(name, new byte[1]);
+            assertTrue(assertThrows(StoreException.class, removing::purge).getMessage().contains(name));
+            assertNotNull(removing.stored.remove(name));
+        }
+        removing.assertPurged();
+    }
+
+    /** As when a folder has been copied to a bucket. */
+    @Test
+    void aHalfWrittenUploadGoesFromAnyStore() {
+        removing.removeOfEachScope();
+        List<String> names = List.of("shards/3/.a.partial", "purged/3/0000000000000007-1/.b.partial");
+        names.forEach(name -> removing.stored.put(name, new byte[1]));
+        removing.purge();
+        assertTrue(names.stream().noneMatch(removing.stored::containsKey));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierEditionInPlaceOfALostOneIsPurgedAgain(boolean losesManifest) {
+        removing.erase(1, "s5");
+        removing.purge();
+        Map<String, byte[]> backup = new HashMap<>(removing.stored);
+        backup.keySet().retainAll(removing.editions());
+        removing.erase(1, "s6");
+        removing.purge();
+
+        removing.editions().stream()
+                .filter(name -> backup.keySet().stream()
+                        .anyMatch(old -> old.startsWith(name.replaceFirst("\\w+$", ""))))
+                .forEach(removing.stored::remove);
+        removing.stored.putAll(backup);
+        removing.stored.keySet().removeIf(name -> losesManifest && name.contains("manifest"));
+        assertNotEquals(Set.of(), removing.leftOver());
+        removing.purge();
+        removing.assertPurged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListingThatLacksAnObjectIsNotBelieved(boolean bothAreShort) {
+        removing.erase(0, "s3");
+        Predicate<String> unlisted = name -> name.matches(bothAreShort ? "shards/3/\\w+-1" : "shards/3/\\.a.partial");
+        removing.stored.put("shards/3/.a.partial", new byte[1]);
+        FaultyStore store = new FaultyStore(shard.memory, shard.random, _ -> {});
+        store.unlist(unlisted.and(_ -> bothAreShort));
+        Shredder shortOfNames = new Shredder() {
+            @Override
+            public Page page(String folder, List<String> from) {
+                Page page = shard.memory.page(folder, from);
+                return new Page(page.copies().stream().filter(copy -> !unlisted.test(copy.name())).toList(),
+                        page.next());
+            }
+
+            @Override
+            public void delete(Copy copy) {
+                shard.memory.delete(copy);
+            }
+        };
+        assertThrows(StoreException.class, () -> removing.prepare(store, shortOfNames).apply(false));
+    }
+
+    @Test
+    void anOriginalThatComesBackMeanwhileFailsIt() {
+        removing.erase(1, "s5");
+        Map<String, byte[]> copy = new HashMap<>(removing.stored);
+        removing.purge();
+        removing.erase(2, "s1");
+        assertThrows(StoreException.class, () -> removing.prepare(change -> {
+            if (change.startsWith("put purged/3/begun")) {
+                copy.forEach(removing.stored::putIfAbsent);
+            }
+        }).apply(false));
+    }
+}

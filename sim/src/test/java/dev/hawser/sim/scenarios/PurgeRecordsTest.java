@@ -1,0 +1,225 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.playKeeping;
+import static dev.hawser.sim.scenarios.WipesTest.markAndArchive;
+import static dev.hawser.sim.scenarios.WipesTest.markedObjects;
+import static dev.hawser.sim.scenarios.WipesTest.objects;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Key;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.archive.purge.PurgeMarks;
+import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.directory.records.Change;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.PurgeProgress;
+import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.sim.faults.PurgeCommand;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The command's whole sequence, beside what a store, a leader or another purge can do to it. */
+class PurgeRecordsTest {
+    private static final PurgeCommand.Pace STEADILY = (_, _) -> {};
+    private static final String BODIES = "shards/0/\\w+-1";
+
+    @Test
+    void aForgedMarkOfTheSweptBaseStopsNoRepair() {
+        playErased(s -> {
+            assertNull(purge(s, (_, step) -> {
+                if (step.equals("wipe")) {
+                    PurgeMarks.pointAt(objects(s), newestBase(s));
+                    Archiving.objects(s).keySet().removeIf(name -> name.matches(BODIES));
+                }
+            }));
+            assertEquals(List.of(), markedObjects(s));
+        });
+    }
+
+    @Test
+    void noMarkCallsAnythingGone() {
+        playErased(s -> {
+            assertNotNull(purge(s, (_, step) -> {
+                if (step.startsWith("delete")) {
+                    throw new PurgeCommand.Stopped("killed");
+                }
+            }));
+            assertNotEquals(0, progress(s).begun());
+            assertEquals(0, progress(s).gone());
+            assertNull(purge(s, STEADILY));
+            assertEquals(progress(s).begun(), progress(s).gone());
+        });
+    }
+
+    @Test
+    void onlyAnAdminsRecordOfThisHistoryAndPlaceCommits() {
+        playErased(s -> {
+            Hash place = s.world.history.directory().archivePlace();
+            PurgeRecord sound = ShardPurge.begun(newestBase(s), 1, place);
+            String admin = s.world.keys.adminKey();
+            assertFalse(commits(s, sound, new Removing(s).eraser));
+            for (PurgeRecord record : List.of(ShardPurge.begun(newestBase(s), 1, Hash.ZERO),
+                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 1, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO),
+                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 0, new Id128(1, 2), 1, Hash.ZERO, place, Hash.ZERO),
+                    new PurgeRecord(PurgeRecord.Stage.GONE, 0, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO))) {
+                assertFalse(commits(s, record, admin), record::toString);
+            }
+            s.world.purgeOrders.add(sound);
+            assertTrue(commits(s, sound, admin));
+        });
+    }
+
+    @Test
+    void oneThatIsPausedAtItsUploadBringsNothingBack() {
+        playKeeping((s, archivist) -> {
+            Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "first", 0, s.newAppend().events()));
+            markAndArchive(s, archivist);
+            new Removing(s).erase("first");
+            AtomicBoolean isPaused = new AtomicBoolean();
+            AtomicBoolean goesOn = new AtomicBoolean();
+            PurgeCommand slow = new PurgeCommand(s.world, false, (command, step) -> {
+                while (step.matches("put purged/0/\\w+-1/\\w+") && !goesOn.get()) {
+                    isPaused.set(true);
+                    command.sleep(SECOND);
+                }
+            }, () -> {});
+            s.within(120 * SECOND, "it is about to upload", isPaused::get);
+            new Removing(s).erase(Stage.STREAM);
+            assertNull(purge(s, STEADILY));
+
+            goesOn.set(true);
+            s.within(120 * SECOND, "it ends", slow::hasEnded);
+            assertNotNull(slow.trouble());
+            assertEquals(List.of(), markedObjects(s));
+        });
+    }
+
+    @Test
+    void nothingIsGoneUntilAMoveHasEndedNorAfterTheWayBack() {
+        playErased(s -> {
+            assertNull(purge(s, STEADILY));
+            Removing removing = new Removing(s);
+            for (ArchiveLocation next : List.of(ArchiveLocation.folder("/new"), ArchiveLocation.folder("/archive"))) {
+                assertNull(removing.order(new Change.SetArchive(next)));
+                s.run(3 * SECOND);
+                assertEquals(0, progress(s).gone());
+                assertNotNull(purge(s, (_, step) -> {
+                    if (step.equals("probe")) {
+                        s.operator.order(new Change.EndArchiveMove(next));
+                    }
+                }));
+                assertEquals(0, progress(s).gone());
+                assertNull(purge(s, STEADILY));
+                assertNotEquals(0, progress(s).gone());
+            }
+        });
+    }
+
+    /** Each try delays a later step of the leader's job. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aDeposedLeadersUploadIsAwaited(int steps) {
+        playKeeping((s, _) -> {
+            Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
+                    List.of(Event.binary(WipesTest.MARKER, "", new byte[1]))));
+            Removing removing = new Removing(s);
+            Boot leader = s.leader(s.nodes).boot();
+            var _ = leader.engine().archiveFlush(0);
+            s.until("it marks the volume's end",
+                    () -> s.world.history.log(0).getLast().entry.body() instanceof ControlEntry);
+            leader.delayArchiveTask(steps, 40 * SECOND);
+            s.run(SECOND);
+            leader.pause(true);
+            s.run(5 * SECOND);
+            s.until("another leads",
+                    () -> s.nodes.stream().anyMatch(node -> !leader.equals(node.boot()) && node.boot().leads(0)));
+            Machine next = s.nodes.stream().filter(node -> !leader.equals(node.boot()) && node.boot().leads(0))
+                    .findFirst().orElseThrow();
+            assertInstanceOf(Reply.Erased.class, s.ask(next, removing.signed(removing.eraser, Stage.STREAM)));
+            leader.pause(false);
+            s.run(3 * SECOND);
+
+            for (int tries = 0; purge(s, STEADILY) != null; tries++) {
+                assertTrue(tries < 5);
+            }
+            s.run(45 * SECOND);
+            assertEquals(List.of(), markedObjects(s));
+        });
+    }
+
+    @Test
+    void anOldDiskWritesNothingBackThoughTheStoreHasLostTheMark() {
+        playErased(s -> {
+            long through = s.replica(s.c).log().archived().through();
+            s.c.kill();
+            assertNotNull(purge(s, STEADILY));
+            Archiving.objects(s).keySet().removeIf(name -> name.contains("/begun/"));
+            s.world.archive.hide(name -> name.matches("purged/0/\\w+-1/.*"));
+            s.isolate(s.c);
+            s.c.start();
+            s.run(SECOND);
+            var _ = s.c.boot().engine().wipe(Map.of(0, through));
+            s.run(60 * SECOND);
+            assertEquals(List.of(), markedObjects(s));
+            s.world.archive.heal();
+            s.network.heal();
+        });
+    }
+
+    private static void playErased(Consumer<Stage> script) {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            new Removing(s).erase(Stage.STREAM);
+            script.accept(s);
+        });
+    }
+
+    /** Returns why it did not exit with 0, or null. */
+    static String purge(Stage s, PurgeCommand.Pace pace) {
+        PurgeCommand command = new PurgeCommand(s.world, false, pace, () -> {});
+        s.within(300 * SECOND, "the purge ends", command::hasEnded);
+        return command.trouble();
+    }
+
+    private static Base newestBase(Stage s) {
+        return objects(s).base(s.world.history.log(0).reversed().stream()
+                .flatMap(fact -> Stream
+                        .ofNullable(fact.entry.body() instanceof ControlEntry control ? control.archived() : null))
+                .findFirst().orElseThrow().statement().base());
+    }
+
+    private static PurgeProgress progress(Stage s) {
+        CompletableFuture<PurgeProgress> answer = s.leader(s.nodes).boot().engine().purgeProgress(0);
+        s.until("it answers", answer::isDone);
+        return answer.join();
+    }
+
+    private static boolean commits(Stage s, PurgeRecord record, String key) {
+        CompletableFuture<Void> done = s.leader(s.nodes).boot().engine().commitPurge(0, record,
+                record.signed(Key.parse(key), s.world.cluster(), 0));
+        s.until("it answers", done::isDone);
+        return !done.isCompletedExceptionally();
+    }
+}
