@@ -77,7 +77,12 @@ final class SetAside {
         try {
             fill(part, lines);
             sync(part);
-            Path file = Files.move(part, folder.resolve(name + suffix), StandardCopyOption.ATOMIC_MOVE);
+            Path file = folder.resolve(name + suffix);
+            // The log may have been trimmed since the earlier file was written.
+            for (int copy = 2; Files.exists(file) && Files.mismatch(file, part) >= 0; copy++) {
+                file = folder.resolve(name + "-" + copy + suffix);
+            }
+            Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
             sync(folder);
             sync(data);
             return file.toString();

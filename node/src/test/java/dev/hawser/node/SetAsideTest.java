@@ -1,6 +1,7 @@
 package dev.hawser.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
@@ -42,6 +43,20 @@ class SetAsideTest {
         Path list = SetAsideFolder.in(data).resolve("removals-0-ab.txt");
         assertEquals(List.of("erased: stream user-1 of tenant acme"), Files.readAllLines(list));
         assertTrue(place.contains(list.toString()));
+    }
+
+    @Test
+    void aShorterFileOfTheSameNameReplacesNoEarlierOne() throws IOException {
+        String first = write("user-1", "user-2");
+        assertEquals(first, write("user-1", "user-2"));
+        assertNotEquals(first, write("user-2"));
+        assertEquals(2, Files.readAllLines(Path.of(first)).size());
+    }
+
+    private String write(String... streams) throws IOException {
+        return SetAside.write(data, "tenants-shard-0-ab",
+                Stream.of(streams).map(stream -> new Entry(Hash.ZERO, 0, 1, 1, Hash.ZERO, event(stream))),
+                (_, _, _) -> Remains.EVENTS);
     }
 
     private static Body event(String stream) {
