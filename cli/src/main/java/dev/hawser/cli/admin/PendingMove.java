@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * A node's new address that the directory has yet to record. Such moves wait in a file beside the admin profile, so that
@@ -21,6 +23,8 @@ import java.util.stream.Collectors;
  * @param port the first of the node's three
  */
 record PendingMove(int node, String from, String host, int port) {
+    private static final int PROBES_AT_ONCE = 64;
+
     NodeSpec spec(String zone) {
         return Ports.node(node, zone, host, port);
     }
@@ -38,10 +42,18 @@ record PendingMove(int node, String from, String host, int port) {
         return profile.resolveSibling(profile.getFileName() + ".moves");
     }
 
+    /** Without those that were given up. */
     static List<PendingMove> load(Path profile) throws IOException {
         return Files.exists(file(profile))
                 ? new SettingsFile(file(profile), "list of moves", List.of("move")).all("move", PendingMove::parse)
+                        .stream().gather(Gatherers.mapConcurrent(PROBES_AT_ONCE,
+                                move -> Stream.of(move).filter(each -> !each.hasGoneBack())))
+                        .flatMap(kept -> kept).toList()
                 : List.of();
+    }
+
+    private boolean hasGoneBack() {
+        return !ReplacedCluster.accepts(spec("").client()) && ReplacedCluster.accepts(from);
     }
 
     static void save(Path profile, List<PendingMove> moves) throws IOException {

@@ -90,7 +90,7 @@ final class ReplacedCluster {
                 .toList().stream().flatMap(CompletableFuture::join).toList();
     }
 
-    private static boolean accepts(String address) {
+    static boolean accepts(String address) {
         try (Socket socket = new Socket()) {
             connect(socket, address);
             return true;

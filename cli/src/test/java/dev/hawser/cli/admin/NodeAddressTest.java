@@ -11,6 +11,7 @@ import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +109,19 @@ class NodeAddressTest {
             try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
                 assertEquals(event, client.read("acme", "s", ReadOptions.forward()).events().getFirst().event());
             }
+        }
+    }
+
+    @Test
+    void aMoveThatWasGivenUpIsNeitherFollowedNorRecorded(@TempDir Path dir) throws Exception {
+        try (OperatedCluster cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            Topology before = cluster.running(1).engine().directory().topology();
+            PendingMove.save(cluster.profile, Stream.of(1, 2).map(node -> new PendingMove(node,
+                    before.node(node).spec().client(), "127.0.0.4" + node,
+                    Addresses.parse(before.node(node).spec().peer()).getPort())).toList());
+            cluster.awaitSaying("3 of 3 nodes answer");
+            cluster.ok("node address 3 --host 127.0.0.1");
+            assertEquals(before.node(1).spec(), cluster.running(1).engine().directory().topology().node(1).spec());
         }
     }
 
