@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
+import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.archive.ClusterComparison;
@@ -84,7 +85,7 @@ public final class ArchiveVerify extends HawserCommand {
             Survey.Found found = survey.cuts(survey.directory(source.location, store, cluster, choice, terminal()),
                     root.retirements(),
                     choice, shards, terminal());
-            report = CutReport.of(found, comparison == null ? List.of() : comparison.lacking(found));
+            report = CutReport.of(found, comparison == null ? doubts(found) : comparison.lacking(found));
         }
         if (json()) {
             print(new Result(report.problems().isEmpty(), source.location.toString(), report), "");
@@ -103,6 +104,14 @@ public final class ArchiveVerify extends HawserCommand {
                                 : ", and all that the cluster has archived") + (part == null ? "." : " of that part.")
                         : ". It was not compared with a running cluster, and an archive can hide its newest objects;"
                                 + " --expect compares it with a receipt or an export."));
+    }
+
+    /** With no cluster to compare it with, a thief could have written such an end. */
+    private static List<String> doubts(Survey.Found found) {
+        return found.doubted().isEmpty()
+                ? List.of()
+                : List.of("retired keys signed the end of " + Names.shards(found.doubted())
+                        + ", so a restore would need --accept-retired-keys");
     }
 
     private IntPredicate shardsOfPart() {

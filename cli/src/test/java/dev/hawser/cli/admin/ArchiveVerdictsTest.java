@@ -128,6 +128,7 @@ class ArchiveVerdictsTest {
             }
             String doubted = restore(beforeTheRotation, dir.resolve("doubted"), 3) + " --replace-running";
             cluster.refused(doubted, "--accept-retired-keys");
+            cluster.refused("archive verify " + beforeTheRotation, "retired keys signed the end");
             cluster.ok(doubted + " --accept-retired-keys");
 
             cluster.stop(3);
