@@ -8,6 +8,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.EventBatch;
@@ -78,6 +79,11 @@ public final class EraChoice {
                     .forEach(older -> requireEnded(older, chosen));
         }
         return chosen;
+    }
+
+    /** One era's directory, for a recovery to apply. It throws as {@link #read} does. */
+    public static List<Delta> deltas(Catalog era, Hash cluster) {
+        return read(era.store(), cluster, new HistoryChoice(number(era.era()), List.of(), null)).deltas();
     }
 
     /** The directories of the eras that were passed over for an earlier one. */

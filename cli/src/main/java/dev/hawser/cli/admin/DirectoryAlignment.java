@@ -9,18 +9,18 @@ import dev.hawser.admin.ShardStatus;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.recovery.DirectoryChoice;
 import dev.hawser.engine.recovery.DirectoryCopy;
+import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,21 +73,13 @@ record DirectoryAlignment(Admin admin, Terminal terminal, List<Integer> preferre
         return await(status, nodes.stream().filter(topology::hasNode).toList(), ahead, end.index());
     }
 
-    /** The longest whole copy, in a history that no other replaces. */
     private int best(Map<Integer, DirectoryCopy> copies) {
-        Map<Integer, DirectoryCopy> whole = new TreeMap<>(copies);
-        whole.values().removeIf(copy -> !copy.whole());
-        if (preferred.stream().anyMatch(whole::containsKey)) {
-            whole.keySet().retainAll(preferred);
+        try {
+            return Optional.ofNullable(DirectoryChoice.best(copies, preferred))
+                    .orElseThrow(() -> refusal("no node that answers has the directory's log"));
+        } catch (RecoveryPlan.RefusedException refusal) {
+            throw CliException.failed(String.valueOf(refusal.getMessage()));
         }
-        List<RecoveryRecord> histories = whole.values().stream().map(DirectoryCopy::history).distinct().toList();
-        whole.values().removeIf(copy -> histories.stream().anyMatch(other -> other.replaces(copy.history().id())));
-        if (whole.values().stream().map(DirectoryCopy::history).distinct().count() > 1) {
-            throw CliException.failed(Names.nodes(whole.keySet())
-                    + " have different histories of the directory; add `--from N` to keep node N's");
-        }
-        return whole.entrySet().stream().max(Comparator.comparingLong(copy -> copy.getValue().position().index()))
-                .orElseThrow(() -> refusal("no node that answers has the directory's log")).getKey();
     }
 
     /** A directory that serves has given these up already. */

@@ -26,6 +26,7 @@ import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -43,11 +44,15 @@ public final class Archivist {
     /** By ordinal: the last entry with events or records that a finished flush has promised. */
     private final int[] promised;
     private int round;
+    private final StoreForger forger;
+    /** Whether this seed has forgeries. It is drawn when first needed. */
+    private @Nullable Boolean forges;
 
     public Archivist(World world, Operator operator) {
         this.world = world;
         this.operator = operator;
         dice = world.dice;
+        forger = new StoreForger(world, dice);
         promised = new int[world.shape.shards() + 1];
     }
 
@@ -71,8 +76,24 @@ public final class Archivist {
                 world.archive.set(dice.pick(List.of(FaultyStore.Fault.values())), dice.among(2, 20, 100) / 100.0);
             }
         }
+        if (dice.oneIn(4)) {
+            forge();
+        }
         flush(dice.nextInt(Shards.DIRECTORY, world.shape.shards()));
         world.scheduler.after(dice.spread(20 * MILLI, SECOND), () -> act(ofRound));
+    }
+
+    /** In half of the seeds, adds an object to the store that no keys in force have signed. */
+    void forge() {
+        forges = Objects.requireNonNullElseGet(forges, () -> dice.oneIn(2));
+        if (forges) {
+            forger.any(dice.nextInt(Shards.DIRECTORY, world.shape.shards()));
+        }
+    }
+
+    @Nullable
+    String unexplained(@Nullable String damage) {
+        return forger.unexplained(damage);
     }
 
     public void stop() {
@@ -121,10 +142,10 @@ public final class Archivist {
     /** Signs an era from the archive, and starts nothing. */
     public Restored found() {
         ArchivedDirectory archived = EraChoice.read(world.archive, world.cluster(), HistoryChoice.NONE);
-        require(Shards.DIRECTORY, archived.directory().position(), archived.damage());
+        require(Shards.DIRECTORY, archived.directory().position(), unexplained(archived.damage()));
         CutFinder finder = new CutFinder(archived, Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
         List<Cut> cuts = IntStream.range(0, world.shape.shards()).mapToObj(finder::find).toList();
-        cuts.forEach(cut -> require(cut.shard(), cut.end(), cut.damage()));
+        cuts.forEach(cut -> require(cut.shard(), cut.end(), unexplained(cut.damage())));
 
         int authority = archived.directory().topology().authorities().size() - 1;
         EraFounder founder = new EraFounder(archived, authority, world.keys.authority(authority), dice);

@@ -121,7 +121,8 @@ public final class Disasters {
         nemesis.start(dice.among(1, 2, 10) * SECOND);
         for (int left = dice.nextInt(2, 7); left > 0; left--) {
             Machine machine = dice.pick(members);
-            switch (dice.nextInt(9)) {
+            switch (dice.nextInt(10)) {
+                case 9 -> archivist.forge();
                 case 0 -> machine.setClockError(dice.among(-48, -2, 0, 2, 96) * 3_600_000L);
                 case 1 -> world.archive.set(FaultyStore.Fault.DOWN, dice.among(0, 1));
                 case 2 -> replaceDisk(new LostDisk(machine, new SimulatedDisk(0)));
@@ -211,7 +212,7 @@ public final class Disasters {
         for (Fact tip : tips) {
             Cut cut = finder.find(tip.entry.shard());
             Fact end = world.history.fact(cut.end().hash());
-            if (cut.damage() != null || !OneHistory.holds(check.tip(cut.shard()), end)
+            if (archivist.unexplained(cut.damage()) != null || !OneHistory.holds(check.tip(cut.shard()), end)
                     || !OneHistory.holds(end, lastEvent(tip))) {
                 throw new Violation("archive",
                         "the log has " + tip + ", and a restore ends at " + end + ": " + cut.damage());
@@ -248,6 +249,7 @@ public final class Disasters {
             ledgers.run(dice.among(0, 0, 1, 3) * SECOND);
         }
         Map<Integer, Fact> before = check.suspend();
+        archivist.forge();
         int majority = Shards.majority(members.size());
         List<Machine> lost = putsBack
                 ? members
@@ -271,6 +273,12 @@ public final class Disasters {
             // The operator's word is false, so the shards serve before the command.
             world.network.running().forEach(operator::goOnWithoutArchive);
             flushed.clear();
+            if (dice.oneIn(2)) {
+                // Long enough for their logs to grow past old cursors.
+                away.forEach(Machine::start);
+                world.network.running().forEach(operator::goOnWithoutArchive);
+                ledgers.run(20 * SECOND);
+            }
         }
         ledgers.run(dice.nextLong(3 * SECOND, 14 * SECOND));
         world.archive.heal();
@@ -324,8 +332,15 @@ public final class Disasters {
                 paused.pause(true);
                 world.scheduler.after(dice.nextLong(8 * SECOND), () -> paused.pause(false));
             }
-            List<Boot> nodes = salvager.agreed(shard,
-                    lost.stream().map(machine -> machine.node).collect(Collectors.toSet()));
+            Set<Integer> named = lost.stream().map(machine -> machine.node).collect(Collectors.toSet());
+            List<Boot> nodes = salvager.agreed(shard, named);
+            if (nodes != null && shard == DIRECTORY) {
+                if (!salvager.prepareDirectory(nodes, catalog)) {
+                    refused = true;
+                    continue;
+                }
+                nodes = salvager.agreed(shard, named);
+            }
             RecoveryRecord record = nodes == null
                     ? null
                     : salvager.recover(shard, nodes, salvager.archived(catalog, shard),

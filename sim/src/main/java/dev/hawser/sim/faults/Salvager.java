@@ -10,16 +10,24 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.recovery.DirectoryChoice;
+import dev.hawser.engine.recovery.DirectoryCopy;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.RestoreException;
 import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Scheduler;
 import dev.hawser.sim.world.World;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,6 +82,47 @@ public final class Salvager {
             return null;
         }
         return running.stream().filter(boot -> status.reports().containsKey(boot.node())).toList();
+    }
+
+    /**
+     * What the command does before it recovers the directory: one node applies the archive's orders, unless this is a put-back, and every
+     * node is brought to the best copy. Returns whether it could. Some nodes may have restarted.
+     */
+    public boolean prepareDirectory(List<Boot> nodes, Catalog catalog) {
+        if (!putBack) {
+            try {
+                List<Delta> deltas = EraChoice.deltas(catalog, world.cluster());
+                ask(nodes.stream().max(Comparator.comparingLong(boot -> boot.engine().directory().version())).stream()
+                        .toList(), steps -> {
+                            steps.takeArchived(deltas);
+                            return true;
+                        });
+            } catch (RestoreException fork) {
+                world.trace(() -> "operator: the archive's orders are not taken: " + fork.getMessage());
+            }
+        }
+        Map<Integer, DirectoryCopy> copies = ask(nodes, RecoverySteps::directoryCopy);
+        try {
+            Integer source = copies.size() < nodes.size() ? null : DirectoryChoice.best(copies, from);
+            return source != null && align(copies, nodes.stream().filter(boot -> boot.node() == source).findFirst()
+                    .orElseThrow().engine().directory());
+        } catch (RecoveryPlan.RefusedException refusal) {
+            world.trace(() -> "operator: the directory is not recovered, since " + refusal.getMessage());
+            return false;
+        }
+    }
+
+    private boolean align(Map<Integer, DirectoryCopy> copies, Directory best) {
+        LogPosition end = best.position();
+        copies.forEach((node, copy) -> {
+            if (!best.hasApplied(Shards.DIRECTORY, copy.position())) {
+                world.machine(node).giveUpDirectory(end, 0);
+            } else if (!best.hasApplied(Shards.DIRECTORY, copy.pin())) {
+                world.machine(node).giveUpDirectory(end, Machine.WHOLE_COPY);
+            }
+        });
+        return world.scheduler.runUntil(() -> copies.keySet().stream().map(node -> world.machine(node).boot())
+                .allMatch(boot -> boot != null && boot.engine().directory().version() >= end.index()), PATIENCE);
     }
 
     public List<Boot> inReach() {

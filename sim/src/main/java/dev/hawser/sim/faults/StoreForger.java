@@ -2,9 +2,11 @@ package dev.hawser.sim.faults;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
@@ -16,9 +18,13 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.World;
+import dev.hawser.wire.WireWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds objects to the archive's store, as anyone can who may write there, with keys that have no say in the shard. */
 public final class StoreForger {
@@ -36,6 +42,8 @@ public final class StoreForger {
 
     private final World world;
     private final Dice dice;
+    /** Words by which a complaint shows that it is about a forgery. */
+    private final Set<String> marks = new HashSet<>();
 
     public StoreForger(World world, Dice dice) {
         this.world = world;
@@ -44,6 +52,31 @@ public final class StoreForger {
 
     private Catalog catalog() {
         return new Catalog(world.archive.faultless(), world.history.directory().eras().term());
+    }
+
+    /** Any one forgery. Keys count as retired only once the archive shows it, since a restore has no other way to hear. */
+    public void any(int shard) {
+        Thief thief = dice.pick(List.of(Thief.values()));
+        if (catalog().directory().isEmpty() || (thief == Thief.RETIRED && !isRetiredInArchive())) {
+            return;
+        }
+        world.trace(() -> "the store gets a forgery of shard " + shard + " by " + thief);
+        if (shard != Shards.DIRECTORY && dice.oneIn(2)) {
+            certificate(shard, thief, dice.oneIn(2));
+        } else if (shard != Shards.DIRECTORY || thief != Thief.RETIRED) {
+            // A retired authority's record of the directory looks like an honest put-back, so the operator must choose.
+            recovery(shard, thief);
+        }
+    }
+
+    private boolean isRetiredInArchive() {
+        return new DirectoryTree(catalog(), world.keys.genesis(), (_, _) -> true).branches().stream()
+                .allMatch(branch -> branch.directory().authorityFloor() > 0);
+    }
+
+    /** A restore reports an object that it cannot believe as damage. Returns any other damage, or null. */
+    public @Nullable String unexplained(@Nullable String damage) {
+        return damage == null || marks.stream().anyMatch(damage::contains) ? null : damage;
     }
 
     /** A certificate of a base that goes on from the shard's newest, by its members or by those of a move that nobody ordered. */
@@ -75,13 +108,16 @@ public final class StoreForger {
             case RETIRED -> (afterAMove ? Stream.of(UNKNOWN) : members.stream())
                     .map(node -> world.keys.signer(node, KeyRank.of(0, 1)));
         };
-        catalog().put(new ArchiveCertificate(statement, signers.map(signer -> signer.seal(digest)).toList()), dice);
+        var certificate = new ArchiveCertificate(statement, signers.map(signer -> signer.seal(digest)).toList());
+        marks.add(Catalog.mark(certificate.write(new WireWriter()).toBytes()));
+        catalog().put(certificate, dice);
     }
 
     /** The record of a put-back that gave up the whole shard. */
     public void recovery(int shard, Thief thief) {
         var fork = new RecoveryRecord.Fork(Id128.random(dice), LogPosition.origin(world.cluster(), shard), 0, false);
         RecoveryRecord record = RecoveryRecord.NONE.fork(shard, fork, List.of(), List.of(1));
+        marks.add(RecoveryRecord.name(record.id()));
         catalog().put(thief == Thief.RETIRED
                 ? record.signed(world.cluster(), 0, world.keys.authority(0))
                 : record.signed(world.cluster(), world.history.directory().authorityFloor(), SigningKey.generate(dice)),
