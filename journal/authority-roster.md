@@ -36,6 +36,16 @@ so by [the earlier argument](bugs/lost-move-is-served-twice.md#what-the-nodes-al
 So the command refuses wherever it can see that the roster is not the whole record: the file is missing, cut short, or lacks a member. An older copy that has every known member cannot be told from the current one,
 and the manual makes the current roster a precondition. `CutOffNodesTest` shows that loss, and is expected to fail.
 
+A second reader, a model, checked that argument against these ways out. Let run 1 lose the disks of a cluster that never grew. In run 2 another copy of the folder adds nodes, everything moves to them, they are cut off, and the same disks are lost.
+
+| Way out | Why it fails |
+|---|---|
+| The command reads more | Its inputs are the folder, the nodes in reach and the archive. The first two are the same in both runs. The archive differs, and is now read. |
+| The command always refuses, or asks for a count of nodes | Run 1 must be recoverable. An operator who knows of the added nodes can already stop them. |
+| The far side stops by itself | It would need a lease from nodes that it may have drained and removed by right. Run 2 is, for the far side, an ordinary retirement of old machines. |
+| The first nodes store the order | Their disks are what is lost. |
+| The roster notices that it is a copy | The original can be the older one, and a machine's snapshot keeps whatever marks it. |
+
 ## Two histories
 
 The first version stored a departure as the directory index of the node's last change of state, and took any later change for the departure. But an index names no history. With one recovery, some drains, and a second

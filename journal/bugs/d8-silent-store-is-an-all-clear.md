@@ -8,5 +8,6 @@
 - **Tests.** `PutBackTest`, `ArchivedLossTest.aPowerCutThatTakesTheStoreWaitsForItOrForAnOperator`; planted as `silent-store-is-an-all-clear`, `empty-store-is-an-all-clear` and `later-authority-is-not-followed`.
 - **Cost.** A power cut that also takes the store keeps the cluster down until the store or an operator is back. An object of unknown signers makes a node replay the archived directory, at most once a second while it searches.
 - **What went wrong, and what is left.** The first version required the store to have the newest base, which stopped a restart in the middle of a move. A model tester found that a node which served no shard refused the
-  override, which only the simulator had run, and that members rebuilt from their first bundles passed for founders. Both are mended. A lost object of the directory still hides the later ones from a restart (`PutBackTest.aLostObjectOfTheDirectoryHidesNoLaterOne`),
-  and disks from before `archive set` know of no store to ask.
+  override, which only the simulator had run, and that members rebuilt from their first bundles passed for founders. Both are mended.
+  [A lost object](lost-object-hides-later-ones.md) and [a node without the store](one-node-without-the-store.md) have files of their own. Whole bundles from before `archive set` know of no store to ask,
+  so they start. Only [the put-back's command](d13-put-back-loses-holds.md) can tell, and it refuses.

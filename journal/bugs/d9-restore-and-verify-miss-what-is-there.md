@@ -7,4 +7,4 @@
   A report names its place, and spares no volume elsewhere. `--quick` no longer prints the line that lets an old place go. A drill knows the real folder behind a link.
 - **Tests.** `LaterErasTest`, `OtherPlacesTest`.
 - **Cost.** A report of an earlier release spares no volume, so the first check after an upgrade reads all.
-- **What went wrong, and what is left.** Members that are paused still count as gone. A shard whose certificates are all missing still restores as empty, though its bases are listed. A base that follows an uncovered base would prove that one was certified.
+- **What went wrong, and what is left.** Members that are paused still count as gone. [Missing certificates](lost-object-hides-later-ones.md) have a file of their own.

@@ -5,10 +5,10 @@
 - **Cause.** Nodes used one place, and never copy objects.
 - **Fix.** A node that sees a move keeps the old place open. A reader that the new place tells "no such object" asks the old one (`Histories.readPart`), and checks the bytes as ever. The missing object still raises
   its alarm. Trims, scrubs and `archive verify` see only the new place, so nothing comes to depend on the old. If the old one fails or [hangs](h9-a-store-that-hangs.md), it is left alone for a minute.
-- **Still open.** A node that restarts forgets the old place: the directory's base has only the present one, and adding to it is a change of format. Between two S3 servers nothing is tried, since a node has one set of credentials.
-  No fix was tried for either.
+- **Later.** From level 5 the directory keeps the old place for as long as the move lasts, so a restart does not forget it. Another S3 server gets the keys that it was last shown.
+- **Still open.** A node that restarts has no keys for another S3 server, since it has one file of credentials.
 - **Not chosen.** Having `archive set` refuse a copy that lacks what is trimmed: nodes trim on between its look and its order, and it would refuse the way out of a store that has failed.
   Having it make the second copy: each trim takes the newest base, so it would need all that the old place has gained, which can be hours of one thread's work.
-- **Tests.** `ArchiveProceduresTest.whatWasTrimmedDuringAMovesFirstCopyIsReadFromTheOldPlace`, which ends with the restart as an expected failure, and
+- **Tests.** `ArchiveProceduresTest.whatWasTrimmedDuringAMovesFirstCopyIsReadFromTheOldPlace`, and
   `HistoriesTest.thePlaceThatAMoveLeftGivesWhatIsMissingAndRestsAfterItFails`.
 - **Cost.** Until a node restarts, a read of an object that the archive lacks also calls the old place.

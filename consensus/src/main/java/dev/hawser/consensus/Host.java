@@ -75,6 +75,12 @@ public interface Host {
     /** False for a restarted replica while the archive has, or may have, more than its log. */
     boolean mayGoOnFrom(Replica replica);
 
+    /** Another member stands, with a log that this replica holds whole, and by this version of the directory. */
+    void standsOnPartOf(Replica replica, long directoryVersion);
+
+    /** Whether a new shard must take no entry yet, since the directory could not tell rebuilt members that it has begun. */
+    boolean awaitsRecord(int shard);
+
     /** {@link Configuration#hasFewVoters}, by the cluster's setting. */
     boolean areFew(Configuration configuration);
 

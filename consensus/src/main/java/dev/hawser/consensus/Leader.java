@@ -222,11 +222,21 @@ final class Leader implements Role {
         }
     }
 
+    /** For when its shard has come to {@link Host#awaitsRecord await its record}. */
+    void waitForRecord() {
+        setState(false, successor);
+        replica.observer.changed();
+    }
+
     private void becomeReady() {
         if (!ready && isLed() && log.committed().term() == replica.term() && log.committedIndex() >= inDoubt) {
+            boolean recovered = replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
+            if (recovered && host.awaitsRecord(replica.shard)) {
+                return;
+            }
             // A leader that a majority elected before it had itself recovered has yet to seat itself.
             reviewConfiguration();
-            if (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED) {
+            if (recovered) {
                 setState(true, successor);
                 replica.observer.changed();
             }

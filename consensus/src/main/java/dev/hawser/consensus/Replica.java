@@ -513,6 +513,18 @@ public final class Replica {
         return quorum().isMajority(nodes);
     }
 
+    /** Call when the directory has advanced. */
+    public void reviewRecord() {
+        if (role instanceof Leader leader && takesProposals() && host.awaitsRecord(shard)) {
+            leader.waitForRecord();
+        }
+    }
+
+    /** Whether it takes its shard for new, having neither an entry nor word of a term. */
+    public boolean isBlank() {
+        return incarnationState.isBlank();
+    }
+
     public long term() {
         return row.term;
     }

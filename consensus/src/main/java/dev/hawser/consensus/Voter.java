@@ -78,6 +78,9 @@ final class Voter {
             follower.electionTimer.defer(voteRequest);
         } else {
             follower.electionTimer.turnedDown(voteRequest);
+            if (ballot.last().index() > 0 && replica.log.holds(ballot.last())) {
+                host.standsOnPartOf(replica, voteRequest.directoryVersion());
+            }
         }
         return null;
     }

@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
  * Which stay of the archive at a location this is. What a purge found in one says nothing of the next, which began as a copy.
  *
  * @param since the index of the order that brought it there, or 0 if that came before level 5
- * @param isMoving whether the operator may still copy objects there from the place before
+ * @param left the place before, for as long as the operator may still copy objects from it
  */
-public record ArchivePlace(long since, boolean isMoving) {
-    static final ArchivePlace FIRST = new ArchivePlace(0, false);
+public record ArchivePlace(long since, @Nullable ArchiveLocation left) {
+    static final ArchivePlace FIRST = new ArchivePlace(0, null);
 
     /** A restore reads the archive where it is, so it begins no move. */
     ArchivePlace after(@Nullable ArchiveLocation from, ArchiveLocation to, long index, boolean byRestore) {
-        return to.isSamePlaceAs(from) ? this : new ArchivePlace(index, from != null && !byRestore);
+        return to.isSamePlaceAs(from) ? this : new ArchivePlace(index, byRestore ? null : from);
     }
 
     ArchivePlace arrived() {
-        return new ArchivePlace(since, false);
+        return new ArchivePlace(since, null);
     }
 
     Hash name(ArchiveLocation location) {
@@ -32,10 +32,10 @@ public record ArchivePlace(long since, boolean isMoving) {
     }
 
     void write(WireWriter out) {
-        out.number(since).bool(isMoving);
+        out.number(since).optional(left, ArchiveLocation::write);
     }
 
     static ArchivePlace read(WireReader in) {
-        return new ArchivePlace(in.number(), in.bool());
+        return new ArchivePlace(in.number(), in.optional(ArchiveLocation::read));
     }
 }

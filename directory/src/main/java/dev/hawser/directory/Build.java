@@ -40,6 +40,7 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
                     Map.entry(Change.ResumeExpiry.class, FOURTH_LEVEL),
                     Map.entry(Change.AsOf.class, FIFTH_LEVEL),
                     Map.entry(Change.EndArchiveMove.class, FIFTH_LEVEL),
+                    Map.entry(DirectoryRecord.Founded.class, FIFTH_LEVEL),
                     Map.entry(Change.BeginEra.class, SECOND_LEVEL),
                     Map.entry(Change.Premise.class, THIRD_LEVEL),
                     Map.entry(Change.Recall.class, THIRD_LEVEL),

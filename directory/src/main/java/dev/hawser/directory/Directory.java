@@ -243,6 +243,16 @@ public final class Directory implements Membership {
         return decoded != null && stateMachine.wants(decoded, proofs, version());
     }
 
+    /** Whether a member has reported that the shard has had a leader. None does below the fifth level. */
+    public boolean isFounded(int shard) {
+        return stateMachine.founded.has(shard);
+    }
+
+    /** Whether the shard must take no event until it {@link #isFounded}. */
+    public boolean awaitsFounding(int shard) {
+        return stateMachine.founded.awaits(shard);
+    }
+
     /** The nodes that one has reported away, and not since back. */
     public List<Integer> reportedAwayBy(int reporter) {
         return stateMachine.absences.reportedBy(reporter);
@@ -280,7 +290,12 @@ public final class Directory implements Membership {
     }
 
     public boolean isArchiveMoving() {
-        return stateMachine.archivePlace().isMoving();
+        return formerArchive() != null;
+    }
+
+    /** The place that the archive has left, while it {@linkplain #isArchiveMoving is moving}. */
+    public @Nullable ArchiveLocation formerArchive() {
+        return stateMachine.archivePlace().left();
     }
 
     /** Names the archive's present stay at its location, for a purge's records. Zero if there is none. */

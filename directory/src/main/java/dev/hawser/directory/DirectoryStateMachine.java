@@ -62,6 +62,7 @@ final class DirectoryStateMachine {
     final RetirementLog retirements = new RetirementLog();
     private final Provisioners provisioners;
     final Absences absences = new Absences();
+    final FoundedShards founded = new FoundedShards();
     private final Hash cluster;
     private final Build build;
     private final Predicate<LogPosition> isApplied;
@@ -129,7 +130,9 @@ final class DirectoryStateMachine {
                 out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
                 heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {},
-                level >= Build.FIFTH_LEVEL ? latest.capture().andThen(rules.releases.capture()) : _ -> {})
+                level >= Build.FIFTH_LEVEL
+                        ? latest.capture().andThen(rules.releases.capture()).andThen(founded.capture())
+                        : _ -> {})
                 .reduce(Consumer::andThen)
                 .orElseThrow();
     }
@@ -161,6 +164,7 @@ final class DirectoryStateMachine {
         if (level >= Build.FIFTH_LEVEL) {
             latest.load(in);
             rules.releases.load(in);
+            founded.load(in);
         }
     }
 
@@ -183,6 +187,9 @@ final class DirectoryStateMachine {
             case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
                     && seal.signer().rank() > now.node(seal.node()).keyFloor()
                     && proofs.verifies(seal, Reports.keyInUseDigest(cluster));
+            case DirectoryRecord.Founded report -> founded.news(now, report).findAny().isPresent()
+                    && !proofs.isRetired(report.reporter())
+                    && proofs.verifies(report.reporter(), Reports.foundedDigest(cluster, report.shards()));
             case DirectoryRecord.Endorsement _ -> false;
             case DirectoryRecord.Certified(HeadCertificate signed) ->
                 signed.head().equals(heads.pendingAt(signed.head().version()))
@@ -210,8 +217,10 @@ final class DirectoryStateMachine {
                 SignedCommand command = order.command();
                 boolean expired = isOutOfTime(order, timeMillis);
                 // A provisioner does not get to date its own orders.
+                boolean undated = command.timeMillis() == 0 && levelBeforeEntry >= Build.FIFTH_LEVEL;
                 outcomes.add(new Outcome(command.id(), index, order.actor(level),
-                        order.byProvisioner() || expired ? timeMillis : command.timeMillis(), order.authority(),
+                        order.byProvisioner() || expired || undated ? timeMillis : command.timeMillis(),
+                        order.authority(),
                         command.summary(), accounts.nextShard(),
                         expired ? Outcome.EXPIRED : unlessOvertaken(order, proofs, index)));
             }
@@ -225,6 +234,8 @@ final class DirectoryStateMachine {
                 edit.settle(checkpoint.body().shard(), checkpoint.body().generation());
             } else if (record instanceof DirectoryRecord.KeyInUse(Seal seal)) {
                 edit.raiseFloor(seal.node(), seal.signer().rank());
+            } else if (record instanceof DirectoryRecord.Founded report) {
+                founded.add(topology, report);
             } else if (record instanceof DirectoryRecord.Presence report) {
                 absences.withdraw(report, index);
             } else if (record instanceof DirectoryRecord.Absence report
@@ -438,6 +449,9 @@ final class DirectoryStateMachine {
                 + "; run the command again");
         if (raise.level() > build.newestLevel()) {
             throw new UnknownLevelException(raise.level(), build);
+        }
+        if (raise.level() >= Build.FIFTH_LEVEL && accounts.tenants.size() == 0) {
+            founded.require();
         }
         level = raise.level();
     }

@@ -5,13 +5,19 @@ import dev.hawser.directory.accounts.TenantRules;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The holds and revocations that a recovery must not give up, even where it gives up every other order. */
+/** The orders that a put-back must not give up, though it gives up every other. */
 public final class Protections {
     private Protections() {}
 
@@ -19,10 +25,63 @@ public final class Protections {
         return change instanceof Change.RevokeCredential || change instanceof Change.PlaceHold;
     }
 
-    /** What any of the other histories has in force for the tenants and credentials of {@code kept}, and that lacks. */
+    /**
+     * What any of the other histories has in force, and {@code kept} lacks. The caller draws the ids that are zero. A held tenant that is
+     * lost is made again, since a purge goes by a hold's name. Freezes and deletions count only in a history that goes on from
+     * {@code kept}: it may have undone those of any other.
+     */
     public static List<Change> lackedBy(Directory kept, List<Directory> others) {
-        return others.stream().flatMap(other -> Stream.concat(revocations(kept, other), holds(kept, other))).distinct()
-                .toList();
+        Map<String, Change> tenants = new TreeMap<>();
+        List<Change> changes = new ArrayList<>();
+        for (Directory other : others) {
+            revocations(kept, other).forEach(changes::add);
+            holds(kept, other).forEach(hold -> {
+                changes.add(hold);
+                Tenant lost = Objects.requireNonNull(other.tenant(hold.tenant()));
+                if (kept.tenant(lost.name()) == null) {
+                    tenants.put(lost.name(), new Change.CreateTenant(lost.name(), Id128.ZERO, lost.shards().width(),
+                            lost.bytesPerSecond(), lost.shards().keyDelimiter()));
+                }
+            });
+        }
+        Set<String> held = changes.stream()
+                .flatMap(each -> each instanceof Change.PlaceHold hold ? Stream.of(hold.tenant()) : Stream.empty())
+                .collect(Collectors.toSet());
+        List<Directory> later = others.stream().filter(other -> goesOnFrom(kept, other)).toList();
+        for (Tenant own : kept.tenants()) {
+            String name = own.name();
+            TenantRules rules = kept.rules().of(name);
+            boolean isDeleted = later.stream().anyMatch(other -> other.rules().isDeleted(name));
+            if (!rules.isDeleted() && !own.frozen() && (isDeleted
+                    || later.stream().anyMatch(other -> Objects.requireNonNull(other.tenant(name)).frozen()))) {
+                changes.add(new Change.SetFrozen(name, true));
+            }
+            if (!rules.isDeleted() && isDeleted && rules.holds().isEmpty() && !held.contains(name)) {
+                changes.add(new Change.DeleteTenant(name));
+            }
+        }
+        Set<Change> all = new LinkedHashSet<>(tenants.values());
+        all.addAll(changes);
+        if (kept.credentials().stream().filter(Credential::lastingAdmin)
+                .allMatch(admin -> all.contains(new Change.RevokeCredential(admin.id())))) {
+            all.add(standIn(Id128.ZERO));
+        }
+        return List.copyOf(all);
+    }
+
+    /** The last lasting admin cannot be revoked, and its successor is lost. Nobody has the key of the one that takes its place. */
+    public static Change standIn(Id128 keyHash) {
+        return new Change.IssueCredential(Credential.of(keyHash, Access.ADMIN, List.of(), "stand-in with no key"));
+    }
+
+    /** Whether {@link #lackedBy} could have given it. */
+    public static boolean mayBeKept(Change change) {
+        return isOne(change) || change instanceof Change.CreateTenant || change instanceof Change.DeleteTenant
+                || (change instanceof Change.SetFrozen freeze && freeze.frozen()) || change.equals(standIn(Id128.ZERO));
+    }
+
+    public static boolean goesOnFrom(Directory kept, Directory other) {
+        return other.hasApplied(Shards.DIRECTORY, kept.position());
     }
 
     private static Stream<Change> revocations(Directory kept, Directory other) {
@@ -33,19 +92,13 @@ public final class Protections {
                 .map(each -> new Change.RevokeCredential(each.id()));
     }
 
-    private static Stream<Change> holds(Directory kept, Directory other) {
-        return other.rules().all().stream().filter(theirs -> isSameTenant(kept, other, theirs.tenant()))
-                .flatMap(theirs -> {
-                    TenantRules own = kept.rules().of(theirs.tenant());
-                    return theirs.holds().stream()
-                            .filter(hold -> !own.isDeleted() && !own.released().contains(hold.id())
-                                    && own.holds().stream().noneMatch(held -> held.id().equals(hold.id())))
-                            .map(hold -> new Change.PlaceHold(own.tenant(), hold.id(), hold.prefix()));
-                });
-    }
-
-    private static boolean isSameTenant(Directory kept, Directory other, String name) {
-        Tenant tenant = kept.tenant(name);
-        return tenant != null && tenant.id().equals(Objects.requireNonNull(other.tenant(name)).id());
+    private static Stream<Change.PlaceHold> holds(Directory kept, Directory other) {
+        return other.rules().all().stream().flatMap(theirs -> {
+            TenantRules own = kept.rules().of(theirs.tenant());
+            return theirs.holds().stream()
+                    .filter(hold -> !own.isDeleted() && !own.released().contains(hold.id())
+                            && own.holds().stream().noneMatch(held -> held.id().equals(hold.id())))
+                    .map(hold -> new Change.PlaceHold(own.tenant(), hold.id(), hold.prefix()));
+        });
     }
 }

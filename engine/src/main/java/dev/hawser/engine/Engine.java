@@ -14,6 +14,7 @@ import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
+import dev.hawser.engine.directory.Foundings;
 import dev.hawser.engine.directory.PastEntries;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.directory.RollCallTree;
@@ -102,6 +103,7 @@ public final class Engine {
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
     private final DirectoryReporter directoryReporter;
+    private final Foundings foundings;
     private final Endorser endorser;
     private final RollCallTree rollCalls;
     private final Archiver archiver;
@@ -158,6 +160,7 @@ public final class Engine {
         requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals,
                 new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
+        foundings = new Foundings(shards, flusher, directoryWriter::report, directoryReads::await);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
         endorser = new Endorser(loop, flusher, directoryWriter);
@@ -205,6 +208,7 @@ public final class Engine {
         rewind.tick();
         lostTenants.tick();
         shards.former.tick();
+        foundings.tick();
         directoryReads.tick();
         directoryWriter.tick();
         endorser.review();
@@ -218,6 +222,7 @@ public final class Engine {
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
+            foundings.eachSecond();
             rollCalls.eachSecond();
             archiver.eachSecond();
             enforcer.eachSecond();
@@ -232,6 +237,7 @@ public final class Engine {
 
     private void directoryAdvanced(Set<Integer> changedShards) {
         shards.reconcile(changedShards);
+        foundings.review();
         directoryWriter.answerApplied();
         endorser.review();
         shards.connect();

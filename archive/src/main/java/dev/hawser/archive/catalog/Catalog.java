@@ -160,10 +160,29 @@ public record Catalog(ObjectStore store, long era) {
         settle(farewellFolder() + HEX.toHexDigits(version), farewell(place), random);
     }
 
-    /** Whether a name says that the archive left this place at that version or later. Only the archived directory can prove it. */
+    /** For the new place. A copy of the old one brings that farewell here, and a copy of this one would take it back, and this with it. */
+    public void putArrival(long version, ArchiveLocation left, RandomGenerator random) {
+        settle(arrivalFolder() + HEX.toHexDigits(version), farewell(left), random);
+    }
+
+    /**
+     * Whether a name says that the archive left this place at that version or later, and it has not been made a copy of the new place
+     * since. Only the archived directory can prove the move.
+     */
     public boolean hasFarewell(long version, ArchiveLocation place) {
-        return store.stream(farewellFolder(), farewellFolder() + HEX.toHexDigits(version))
-                .anyMatch(item -> item.name().contains("-" + mark(farewell(place))));
+        long left = newest(farewellFolder(), version, place);
+        return left >= 0 && newest(arrivalFolder(), left, place) < 0;
+    }
+
+    /** The greatest version from this one on that a folder names for a place, or -1. */
+    private long newest(String folder, long version, ArchiveLocation place) {
+        return store.stream(folder, folder + HEX.toHexDigits(version))
+                .filter(item -> item.name().matches(folder + NUMBER + "-" + mark(farewell(place)) + ".*"))
+                .mapToLong(item -> number(item, folder.length())).max().orElse(-1);
+    }
+
+    private String arrivalFolder() {
+        return ERAS + name() + "/arrived/";
     }
 
     private static byte[] farewell(ArchiveLocation place) {

@@ -17,6 +17,7 @@ import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,7 @@ public final class StoreGate {
     private @Nullable List<Proofs> others;
     /** In words, or empty if there is none. */
     private @Nullable String successor;
+    private @Nullable String restored;
 
     /** {@code proofs} are those of the trusted directory. {@code refused} hears of each object that a listing passes over. */
     public StoreGate(Catalog catalog, Directory trusted, Proofs proofs, Consumer<StoreException> refused) {
@@ -168,11 +170,37 @@ public final class StoreGate {
      */
     public synchronized void requireCurrent() {
         if (successor == null) {
-            successor = move().or(this::laterEra).orElse("");
+            requireSameStart();
+            successor = move().orElseGet(() -> isReplaced() ? Objects.requireNonNull(restored) : "");
         }
         if (!successor.isEmpty()) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, successor);
         }
+    }
+
+    /** Throws if the catalog has this cluster's directory from another first entry alone, as when every node has been rebuilt. */
+    public void requireSameStart() {
+        LogPosition own = trusted.position(1);
+        if (own == null || catalog.era() != 0) {
+            return;
+        }
+        List<Delta> others = new ArrayList<>();
+        boolean hasOwn = passing(catalog.directoryAfter(0).takeWhile(part -> part.first() <= 1),
+                part -> catalog.deltas(part, trusted.cluster())).flatMap(deltas -> deltas.stream().limit(1))
+                .anyMatch(first -> others.add(first) && first.entries().getFirst().position().equals(own));
+        if (!hasOwn && others.stream().anyMatch(new Directory(trusted.genesis())::isNext)) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "this cluster has begun again from its first bundles,"
+                            + " and the archive has all that it held before. Stop it, and run `hawser cluster restore`");
+        }
+    }
+
+    /** Whether a cluster that was restored from this archive has run. It looks once. */
+    public synchronized boolean isReplaced() {
+        if (restored == null) {
+            restored = laterEra().orElse("");
+        }
+        return !restored.isEmpty();
     }
 
     private Optional<String> move() {

@@ -26,6 +26,7 @@ import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.TlsKey;
@@ -211,6 +212,11 @@ public final class Admin implements AutoCloseable {
     private byte[] sign(SignedCommand command, Duration patience) {
         Authority authority = authority();
         secrets.addToRoster(cluster(), RosterEntries.of(command));
+        for (Change change : command.changes()) {
+            if (change instanceof Change.SetArchive(ArchiveLocation place)) {
+                secrets.noteArchive(cluster(), place);
+            }
+        }
         Key key = Key.parse(profile.key());
         return key != null && evidence.isPastFirstLevel(patience)
                 ? command.sign(cluster(), key, authority.epoch(), authority.signingKey())

@@ -2,11 +2,13 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.admin.pki.LastArchiveFile;
 import dev.hawser.admin.pki.RosterFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.SettingsFile;
 import dev.hawser.directory.topology.Roster;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -134,6 +136,20 @@ public record AuthoritySecrets(Path profile) {
         } catch (IOException e) {
             throw CliException
                     .failed("this command must first update the roster beside " + location() + ", and cannot: " + e);
+        }
+    }
+
+    LastArchiveFile lastArchive(Hash cluster) throws IOException {
+        return LastArchiveFile.beside(roster(cluster));
+    }
+
+    /** Returns once it is durable. */
+    void noteArchive(Hash cluster, ArchiveLocation place) {
+        try {
+            lastArchive(cluster).save(place);
+        } catch (IOException e) {
+            throw CliException.failed(
+                    "this command must first note the archive's place beside " + location() + ", and cannot: " + e);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Answers;
+import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
@@ -14,6 +15,7 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -28,6 +30,8 @@ public final class ClusterUpgrade extends AdminCommand {
         ClusterStatus status = admin.status();
         admin.secrets().addToRoster(admin.cluster(),
                 Roster.of(status.topology(), RosterEntries.appliedIn(list(admin, AdminClient::audit))));
+        Optional.ofNullable(ArchiveSummary.of(status).location())
+                .ifPresent(place -> admin.secrets().noteArchive(admin.cluster(), place));
         int level = status.level();
         IntSummaryStatistics known = status.reports().values().stream()
                 .mapToInt(report -> report.version().newestLevel()).summaryStatistics();

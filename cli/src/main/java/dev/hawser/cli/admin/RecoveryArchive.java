@@ -5,12 +5,11 @@ import dev.hawser.admin.Answers;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
-import dev.hawser.directory.Protections;
-import dev.hawser.directory.records.Change;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
@@ -20,6 +19,7 @@ import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -42,6 +41,7 @@ final class RecoveryArchive {
     private static final Duration PROMPTLY = Duration.ofSeconds(5);
     /** One node may have lost its mount or its credentials together with its disk. */
     private static final int MOST_NODES_TRIED = 3;
+    private static final byte[] ONLY_READ = {1};
 
     private final HawserClient client;
     /** The first is asked first. */
@@ -78,18 +78,17 @@ final class RecoveryArchive {
                 .isEmpty();
     }
 
-    /** The holds and revocations that the archive has, and the nodes' directory lacks. {@code damage} hears why there may be more. */
-    List<Change> protections(Consumer<String> damage) {
+    /** Every node must run a release that knows the fifth level. */
+    LaterOrders laterOrders() {
         return nodes.isEmpty()
-                ? List.of()
-                : WireReader.leading(call(RecoveryArchiveOperations.ORDERS, new WireWriter().bool(true).toBytes()),
-                        in -> {
-                            List<Change> changes = in.list(Integer.MAX_VALUE, Change::read);
-                            WireReader.require(changes.stream().allMatch(Protections::isOne),
-                                    "a node asks for another kind of order");
-                            Optional.of(in.string()).filter(text -> !text.isEmpty()).ifPresent(damage);
-                            return changes;
-                        });
+                ? LaterOrders.NONE
+                : WireReader.leading(call(RecoveryArchiveOperations.ORDERS, ONLY_READ), LaterOrders::read);
+    }
+
+    /** The same from each of some nodes, without those that cannot use the archive. */
+    Collection<LaterOrders> laterOrders(Collection<Integer> asked) {
+        return Admin.await(Answers.of(asked, node -> client.callAsync(node, RecoveryArchiveOperations.ORDERS, ONLY_READ)
+                .thenApply(reply -> WireReader.leading(reply, LaterOrders::read)))).given().values();
     }
 
     /** Has a node apply the orders that only the archive has. Returns why it could not, or an empty text. */

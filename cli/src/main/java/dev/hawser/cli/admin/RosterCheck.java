@@ -14,14 +14,17 @@ import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.protocol.Shards;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** Stops a recovery while the directory may lack orders, unless every node that could serve a shard answers or is gone. */
 record RosterCheck(Admin admin, ClusterStatus status, LossConsent loss, boolean withoutRoster) {
     /**
      * The archive cannot show that no order was lost, since a move can finish before its order is there. Returns what a recovery of the
      * directory would add to the roster.
+     *
+     * @param archived nodes that only the archive's directory has, which an older copy of the roster lacks too
      */
-    Roster require() throws IOException {
+    Roster require(List<Integer> archived) throws IOException {
         if (!loss.putBack() && status.shard(Shards.DIRECTORY).serving()) {
             return Roster.EMPTY;
         }
@@ -42,13 +45,15 @@ record RosterCheck(Admin admin, ClusterStatus status, LossConsent loss, boolean 
                     + " `hawser status` does not list at its address, and add --without-roster to"
                     + " `hawser node vouch --accept-loss`");
         }
-        List<Integer> silent = SilentNodes.of(status.topology(), roster, status.reports().keySet(), loss.gone());
+        List<Integer> silent = SilentNodes.of(status.topology(), roster.plus(Roster.ofNodes(Set.copyOf(archived))),
+                status.reports().keySet(), loss.gone());
         if (!silent.isEmpty()) {
             int last = silent.getLast();
             throw CliException.failed("nothing was recovered, since " + RecoveryAdvice.of(silent)
                     + ". Then see `hawser status`. Node "
                     + last + ": " + status.silent().getOrDefault(last,
-                            "only the roster lists it, so reconnect it to the others, or stop it and name it with --gone"));
+                            "only the " + (roster.nodes().contains(last) ? "roster" : "archive")
+                                    + " lists it, so reconnect it to the others, or stop it and name it with --gone"));
         }
         Roster afterwards = roster.recoveringFrom(applied);
         return afterwards.equals(roster) ? Roster.EMPTY : afterwards;

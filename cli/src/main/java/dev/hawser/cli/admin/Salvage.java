@@ -8,6 +8,8 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.LastArchiveFile;
+import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
@@ -16,6 +18,7 @@ import dev.hawser.directory.topology.Roster;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.io.IOException;
@@ -27,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -98,6 +102,7 @@ final class Salvage {
     /** The shards whose lost moves this run has ordered again. */
     private final Set<Integer> reordered = new TreeSet<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
+    private List<Integer> archivedNodes = List.of();
     private boolean warned;
     private boolean storeIsSilent;
     private Admin admin;
@@ -125,6 +130,9 @@ final class Salvage {
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
             var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
+            if (directoryIsDue) {
+                heedLaterOrders();
+            }
             if (loss.putBack()) {
                 requireCopiesFromAfterPurges();
             } else if (directoryIsDue && !consent.dryRun) {
@@ -146,7 +154,45 @@ final class Salvage {
     }
 
     private Roster requireEveryNode() throws IOException {
-        return new RosterCheck(admin, status, loss, consent.withoutRoster).require();
+        return new RosterCheck(admin, status, loss, consent.withoutRoster).require(archivedNodes);
+    }
+
+    /** A place that the archive has left may look whole, and would pass every check that follows. */
+    private void heedLaterOrders() throws IOException {
+        LaterOrders later = whyNoLaterOrders() == null ? laterOrders() : LaterOrders.NONE;
+        archivedNodes = later.nodes();
+        var _ = requireEveryNode();
+        LastArchiveFile file = admin.secrets().lastArchive(admin.cluster());
+        ArchiveLocation last = file.load();
+        ArchiveLocation known = ArchiveSummary.of(status).location();
+        if (last == null || last.isSamePlaceAs(known) || later.places().stream().anyMatch(last::isSamePlaceAs)) {
+            return;
+        }
+        String lacks = "the archive was last set to " + last + ", and the nodes' directory "
+                + (known == null ? "knows of none" : "has it at " + known + ", which lacks that order");
+        if (!consent.withoutArchive) {
+            throw CliException.failed("nothing was recovered, since " + lacks + ". Later holds, revocations and purges"
+                    + " would be missed. "
+                    + (known == null ? "Restore the cluster from it" : "Make the old place a copy of the new one")
+                    + ", or add --without-archive. If that `archive set` never took effect, delete " + file.path());
+        }
+        terminal.note(
+                "hawser: " + lacks + ". Repeat `hawser archive set`, and every later hold, revocation and removal.");
+    }
+
+    private @Nullable String whyNoLaterOrders() {
+        if (status.reports().values().stream().anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL)) {
+            return "some nodes run an earlier release";
+        }
+        return ArchiveSummary.of(status).location() == null || skipsArchive() ? "no archive is used" : null;
+    }
+
+    private LaterOrders laterOrders() {
+        try {
+            return new RecoveryArchive(admin, status).laterOrders();
+        } catch (CliException failure) {
+            throw storeIsDown(failure);
+        }
     }
 
     /** Before the directory is recovered, since a restore needs its later orders. */
@@ -190,21 +236,15 @@ final class Salvage {
     }
 
     private KeptProtections keepProtections() {
-        RecoveryArchive archive = new RecoveryArchive(admin, status);
-        Consumer<String> inDoubt = why -> terminal
-                .note("hawser: holds and revocations from after the copies may be lost, since " + why
-                        + ". Repeat them first.");
-        if (status.reports().values().stream().anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL)) {
-            inDoubt.accept("some nodes run an earlier release");
-            return KeptProtections.NONE;
-        } else if (ArchiveSummary.of(status).location() == null || skipsArchive()) {
-            inDoubt.accept("no archive is used");
-            return KeptProtections.NONE;
+        String unread = whyNoLaterOrders();
+        LaterOrders later = unread == null ? laterOrders() : LaterOrders.NONE;
+        if (!later.damage().isEmpty() && !consent.withoutArchive) {
+            throw storeIsDown(CliException.failed(later.damage()));
+        } else if (unread != null || !later.damage().isEmpty()) {
+            terminal.note("hawser: holds and revocations from after the copies may be lost, since "
+                    + Objects.requireNonNullElse(unread, later.damage()) + ". Repeat them first.");
         }
-        return KeptProtections.handOver(admin, status.reports().keySet(),
-                archive.protections(consent.withoutArchive ? inDoubt : damage -> {
-                    throw storeIsDown(CliException.failed(damage));
-                }), terminal);
+        return KeptProtections.handOver(admin, status, later.protections(), terminal);
     }
 
     private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {

@@ -8,7 +8,6 @@ import static dev.hawser.cli.admin.Vaults.restored;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.testkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -114,8 +113,7 @@ class ArchiveProceduresTest {
             cluster.stop(1, 2, 3);
             cluster.start(1, 2, 3);
             cluster.awaitAtRest();
-            OperatedCluster.Ran early = cluster.run(read);
-            KnownBug.shows("this needs the archive", () -> assertEquals("2", early.out(), early::err));
+            assertEquals("2", cluster.ok(read).out());
             Vaults.copy(vault, next);
             cluster.await("it reads", () -> cluster.run(read).out().equals("2"));
         }

@@ -1,10 +1,23 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.records.Change;
+import dev.hawser.node.config.Bundle;
+import dev.hawser.stores.Stores;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -48,6 +61,65 @@ class OtherPlacesTest {
                     () -> cluster.refused(Vaults.restore(vault, dir.resolve("unmade"), 1), "has moved to"),
                     () -> cluster.refused(Vaults.restore(alias, dir.resolve("drill"), 1) + " --drill",
                             "a drill would write to it"));
+        }
+    }
+
+    @Test
+    void anS3ServerThatWasLeftIsStillToldWithItsOwnKeys() throws Exception {
+        Queue<String> shownToOld = new ConcurrentLinkedQueue<>();
+        Queue<String> shownToNew = new ConcurrentLinkedQueue<>();
+        HttpServer old = refusing(shownToOld);
+        HttpServer next = refusing(shownToNew);
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 1, 1, Map.of());
+                Admin admin = Admin.connect(cluster.profile)) {
+            Path keys = new Bundle(cluster.bundle(1)).archiveCredentials();
+            PrivateFiles.replace(keys, "aws_access_key_id = first\naws_secret_access_key = x\n");
+            admin.order(List.of(setTo(old)));
+            cluster.await("the old server is used", () -> !shownToOld.isEmpty());
+            admin.order(List.of(setTo(next)));
+            cluster.await("the new server is used", () -> !shownToNew.isEmpty());
+            PrivateFiles.replace(keys, "aws_access_key_id = second\naws_secret_access_key = y\n");
+            cluster.await("it gets the new keys",
+                    () -> shownToNew.stream().anyMatch(each -> each.contains("=second/")));
+            shownToOld.clear();
+            cluster.await("the old server is asked again", () -> !shownToOld.isEmpty());
+            assertTrue(shownToOld.stream().allMatch(each -> each.contains("=first/")), shownToOld::toString);
+        } finally {
+            old.stop(0);
+            next.stop(0);
+        }
+    }
+
+    private static Change setTo(HttpServer server) {
+        return new Change.SetArchive(
+                Stores.parse("s3://vault/hawser", "http://127.0.0.1:" + server.getAddress().getPort(), null));
+    }
+
+    private static HttpServer refusing(Queue<String> authorizations) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(403, -1);
+            exchange.close();
+        });
+        server.start();
+        return server;
+    }
+
+    @Test
+    void aNodeThatOutlivedARestoreLeadsNoOldMachines() throws Exception {
+        try (var old = Vaults.archiving(dir, 1, Map.of())) {
+            old.ok("tenant create acme");
+            Vaults.append(old, 'a');
+            Vaults.flush(old);
+            old.stop(1, 2);
+            old.ok(Vaults.restore(dir.resolve("vault"), dir.resolve("bundles"), 1));
+            try (var restored = Vaults.restored(dir.resolve("bundles"), 4)) {
+                Vaults.flush(restored);
+            }
+            old.start(1, 2);
+            old.awaitSaying("a restore has replaced this cluster");
+            assertNotEquals(0, old.run(old.profile, new byte[]{'b'}, "append acme s --format binary").exit());
         }
     }
 

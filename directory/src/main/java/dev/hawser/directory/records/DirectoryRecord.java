@@ -11,6 +11,7 @@ import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one event of the directory's log holds: a signed order, or a report that carries its own evidence. */
@@ -44,6 +45,9 @@ public sealed interface DirectoryRecord {
     /** The sealer reaches {@code node} again, and withdraws its report. */
     record Presence(int node, long version, Seal reporter) implements DirectoryRecord {}
 
+    /** These shards of the sealer's have had a leader, so no blank disk may take them for new. */
+    record Founded(List<Integer> shards, Seal reporter) implements DirectoryRecord {}
+
     /** The sealer holds this key, so it needs no older one. */
     record KeyInUse(Seal seal) implements DirectoryRecord {}
 
@@ -62,6 +66,7 @@ public sealed interface DirectoryRecord {
             case Settled r -> r.checkpoint().write(out.u8(1));
             case Absence r -> r.reporter().write(out.u8(2).number(r.node()).number(r.version()));
             case Presence r -> r.reporter().write(out.u8(9).number(r.node()).number(r.version()));
+            case Founded r -> r.reporter().write(out.u8(10).numbers(r.shards()));
             case KeyInUse r -> r.seal().write(out.u8(3));
             case Endorsement r -> r.seal().write(out.u8(4).number(r.version()));
             case Certified r -> r.certificate().write(out.u8(5));
@@ -83,6 +88,7 @@ public sealed interface DirectoryRecord {
                         in.optional(from -> new NamedOrder.Countersignature(from.smallNumber(),
                                 from.raw(SigningKey.SIGNATURE_BYTES))));
                 case 9 -> new Presence(in.smallNumber(), in.number(), Seal.read(in));
+                case 10 -> new Founded(in.numbers(Reports.MOST_FOUNDED), Seal.read(in));
                 default -> throw new MalformedException("unknown record");
             });
         } catch (MalformedException e) {

@@ -7,9 +7,13 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.HeadCertificate;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What nodes tell the directory. Each report carries its own evidence, which every node checks as it applies it. */
 public final class Reports {
+    /** Of the shards in one report, which must stay small. */
+    public static final int MOST_FOUNDED = 1024;
+
     private Reports() {}
 
     /** Reports that the generation which the checkpoint names has taken over its shard. */
@@ -33,6 +37,15 @@ public final class Reports {
 
     public static Hash presenceDigest(Hash cluster, int node, long directoryVersion) {
         return Sha256.of(cluster.write(Domain.PRESENCE.begin()).number(node).number(directoryVersion));
+    }
+
+    /** Reports that these shards have had a leader. */
+    public static byte[] founded(List<Integer> shards, Seal reporter) {
+        return new DirectoryRecord.Founded(shards, reporter).encode();
+    }
+
+    public static Hash foundedDigest(Hash cluster, List<Integer> shards) {
+        return Sha256.of(cluster.write(Domain.FOUNDED.begin()).numbers(shards));
     }
 
     /** Reports that a node uses the key which made this seal of {@link #keyInUseDigest}; its older keys retire. */
@@ -62,6 +75,7 @@ public final class Reports {
             case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
             case DirectoryRecord.Certified(HeadCertificate signed) -> List.of(3, (int) signed.head().version());
             case DirectoryRecord.Presence report -> List.of(4, report.reporter().node(), report.node());
+            case DirectoryRecord.Founded report -> Stream.concat(Stream.of(5), report.shards().stream()).toList();
             case null, default -> List.of();
         };
     }

@@ -11,6 +11,7 @@ import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * lacks. For a flush it reads all of it back, since a restore needs every object. On the loop.
  */
 final class DirectoryArchiver {
-    /** The old store may be gone, which is a reason to move. */
-    private static final int FAREWELL_TRIES = 5;
+    /** The old store may be down, which is a reason to move. It must still be told once it is back. */
+    private static final long MOST_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final ShardSet shards;
     private final Loop loop;
@@ -34,6 +35,7 @@ final class DirectoryArchiver {
     private boolean reading;
     private boolean publishing;
     private @Nullable ArchiveLocation place;
+    private final List<Notice> notices = new ArrayList<>();
 
     DirectoryArchiver(ShardSet shards, Publisher publisher, Lane lane) {
         this.shards = shards;
@@ -64,8 +66,17 @@ final class DirectoryArchiver {
         ArchiveLocation left = place;
         place = loop.directory.archive();
         ObjectStore former = loop.platform.archive() == null ? null : loop.platform.formerArchive();
-        if (left != null && !left.isSamePlaceAs(place) && former != null && directory != null && publisher.isReady()) {
-            sayFarewell(former, left, FAREWELL_TRIES);
+        if (left != null && !left.isSamePlaceAs(place)) {
+            notices.clear();
+            long version = loop.directory.version();
+            if (former != null && directory != null) {
+                notices.add(new Notice("old", () -> publisher.publishFarewell(former, left, version)));
+                notices.add(new Notice("new",
+                        () -> publisher.publishDirectory().putArrival(version, left, loop.platform.random())));
+            }
+        }
+        if (publisher.isReady()) {
+            notices.forEach(Notice::giveIfDue);
         }
         read.removeIf(flush -> publisher.version() >= flush.index() && flush.done().complete(null));
         if (directory == null || !directory.replica.leads() || !publisher.isReady()) {
@@ -85,22 +96,43 @@ final class DirectoryArchiver {
         }
     }
 
-    /** Every member of the directory does, since any may stop first. */
-    private void sayFarewell(ObjectStore former, ArchiveLocation left, int tries) {
-        loop.platform.offloadArchive(() -> {
-            try {
-                publisher.publishFarewell(former, left);
-            } catch (StoreException failure) {
-                loop.post(() -> {
-                    if (tries > 1) {
-                        sayFarewell(former, left, tries - 1);
-                    } else {
-                        loop.platform
-                                .log("the archive's old place has not been told of the move: " + failure.getMessage());
-                    }
-                });
+    /** Tells one of its two places of a move. Every member of the directory does, since any may stop first. */
+    private final class Notice {
+        private final String whose;
+        private final Runnable give;
+        private long dueAt = loop.now();
+        private long restNanos;
+        private boolean isRunning;
+
+        Notice(String whose, Runnable give) {
+            this.whose = whose;
+            this.give = give;
+        }
+
+        void giveIfDue() {
+            if (isRunning || loop.now() - dueAt < 0) {
+                return;
             }
-        });
+            isRunning = true;
+            loop.platform.offloadArchive(() -> {
+                try {
+                    give.run();
+                    loop.post(() -> notices.remove(this));
+                } catch (StoreException failure) {
+                    loop.post(() -> failed(failure));
+                }
+            });
+        }
+
+        private void failed(StoreException failure) {
+            if (restNanos == 0) {
+                loop.platform.log(
+                        "the archive's " + whose + " place has yet to be told of the move: " + failure.getMessage());
+            }
+            restNanos = Math.clamp(2 * restNanos, TimeUnit.SECONDS.toNanos(1), MOST_REST_NANOS);
+            dueAt = loop.now() + restNanos;
+            isRunning = false;
+        }
     }
 
     private void readBack(Publisher.Rereading pass) {

@@ -55,6 +55,7 @@ final class OutdatedLogs {
     private final Proofs proofs;
     private final Publisher publisher;
     private final Lanes lanes;
+    private final LaterEras laterEras;
     private final Map<Replica, Search> ofRestarted = new LinkedHashMap<>();
     private final Map<Ballot, Search> ofLeaders = new HashMap<>();
     /** What each shard that this node has led was then found to lack. */
@@ -69,13 +70,16 @@ final class OutdatedLogs {
         this.proofs = proofs;
         this.publisher = publisher;
         this.lanes = lanes;
+        laterEras = new LaterEras(set, lanes.firstSearches);
         answeredAt = loop.now();
-        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated, this::awaitsStore);
+        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated, this::awaitsStore, this::takePeersAnswer);
     }
 
     private boolean mayStand(Replica replica) {
-        if (loop.platform.archive() == null || isRecovered(replica)) {
+        if (loop.platform.archive() == null) {
             return true;
+        } else if (isRecovered(replica)) {
+            return laterEras.mayStand(replica, this::newGate);
         }
         Search search = ofRestarted.computeIfAbsent(replica, _ -> new Search(loop.now()));
         if (search.found == null && !search.isRunning) {
@@ -86,13 +90,20 @@ final class OutdatedLogs {
         return (search.found != null || (isOverdue(search) && needsNoAnswer(replica))) && !isOutdated(replica);
     }
 
+    private StoreGate newGate() {
+        return new StoreGate(publisher.catalog(), loop.directory, proofs, set.histories.health::failed);
+    }
+
     private Supplier<@Nullable List<Sequels.Sequel>> searchFor(Replica replica) {
         if (gate == null || !gate.catalog().equals(publisher.catalog())) {
-            gate = new StoreGate(publisher.catalog(), loop.directory, proofs, set.histories.health::failed);
+            gate = newGate();
         }
         StoreGate shared = gate;
         Sequels sequels = new Sequels(loop, proofs, replica);
-        return () -> sequels.find(shared);
+        return () -> {
+            var _ = laterEras.heed(shared);
+            return sequels.find(shared);
+        };
     }
 
     /** An operator has spoken for this log, with a vouch or by recovering from it; or the cluster is being founded, and has no events. */
@@ -110,6 +121,17 @@ final class OutdatedLogs {
         return search != null && search.found == null && isOverdue(search) && !needsNoAnswer(replica);
     }
 
+    /** A peer stands only if the archive has nothing that its log lacks. So a longer log lacks nothing either. */
+    private void takePeersAnswer(Replica replica) {
+        if (awaitsStore(replica)) {
+            Search answered = new Search(loop.now());
+            answered.found = List.of();
+            answered.answeredAt = loop.now();
+            ofRestarted.put(replica, answered);
+            set.timers.markDue(replica.shard());
+        }
+    }
+
     /** While the store gives no answer, only a data folder that is known to be a copy is taken to be behind it. */
     private boolean isOutdated(Replica replica) {
         Search search = isRecovered(replica) ? null : ofRestarted.get(replica);
@@ -122,7 +144,7 @@ final class OutdatedLogs {
         return loop.now() - search.since > PATIENCE_NANOS && loop.now() - answeredAt > PATIENCE_NANOS;
     }
 
-    private static boolean isRecovered(Replica replica) {
+    static boolean isRecovered(Replica replica) {
         return replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED;
     }
 
@@ -158,6 +180,7 @@ final class OutdatedLogs {
     }
 
     void eachSecond() {
+        laterEras.eachSecond();
         ofRestarted.keySet().removeIf(replica -> {
             HostedShard shard = set.get(replica.shard());
             return shard == null || !shard.replica.equals(replica) || isRecovered(replica);

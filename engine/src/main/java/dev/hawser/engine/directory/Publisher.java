@@ -2,9 +2,11 @@ package dev.hawser.engine.directory;
 
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.DirectoryPacks;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.NavigableSet;
@@ -62,6 +64,7 @@ public final class Publisher {
     public synchronized Catalog publishDirectory() {
         Catalog catalog = catalog();
         if (packs == null || !packs.catalog().equals(catalog)) {
+            new StoreGate(catalog, loop.directory, new Proofs(loop.directory), _ -> {}).requireSameStart();
             packs = new DirectoryPacks(catalog);
             listed = false;
             progress = null;
@@ -76,16 +79,16 @@ public final class Publisher {
     }
 
     /**
-     * Gives the place that the archive has left the order that moved it, so that it cannot pass for the whole archive. It waits for
-     * that store, and throws {@link StoreException}.
+     * Gives the place that the archive has left the directory through a version that has the move, so that it cannot pass for the whole
+     * archive. It waits for that store, and throws {@link StoreException}.
      */
-    public void publishFarewell(ObjectStore former, ArchiveLocation place) {
+    public void publishFarewell(ObjectStore former, ArchiveLocation place, long version) {
         Catalog left = new Catalog(former, loop.directory.eras().term());
         left.requireListed();
-        NavigableSet<Long> ends = sync.stored().ends().headSet(loop.directory.version(), true);
         // First, so that no part of the later directory is ever there without it.
-        left.putFarewell(ends.last(), place, loop.platform.random());
-        var _ = new DirectoryPacks(left).publish(genesis, ends, this::delta, loop.platform.random());
+        left.putFarewell(version, place, loop.platform.random());
+        var _ = new DirectoryPacks(left).publish(genesis, sync.stored().ends().headSet(version, true), this::delta,
+                loop.platform.random());
     }
 
     /** Whether the store lists a certificate of a shard past an index. It waits for the store. */

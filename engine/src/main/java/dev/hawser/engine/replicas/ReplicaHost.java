@@ -82,6 +82,8 @@ public final class ReplicaHost implements Host, Peers {
     private IntPredicate leaversMayGo = _ -> false;
     private Predicate<Replica> archiveAllows = _ -> true;
     private boolean withoutArchive;
+    private boolean mayFound;
+    private Consumer<Replica> clearedByPeer = _ -> {};
     private Predicate<Replica> awaitingArchive = _ -> false;
     private Predicate<Replica> behindArchive = _ -> false;
 
@@ -260,11 +262,30 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean mayGoOnFrom(Replica replica) {
-        return archiveAllows.test(replica);
+        return (mayFound || replica.shard() == Shards.DIRECTORY || !replica.isBlank()) && archiveAllows.test(replica);
+    }
+
+    @Override
+    public void standsOnPartOf(Replica replica, long directoryVersion) {
+        // Below that level it may be of a release that stands without an answer. With an older directory it may know of no archive.
+        if (loop.directory.level() >= Build.FIFTH_LEVEL && directoryVersion == loop.directory.version()) {
+            clearedByPeer.accept(replica);
+        }
+    }
+
+    @Override
+    public boolean awaitsRecord(int shard) {
+        return loop.directory.awaitsFounding(shard);
+    }
+
+    /** This node's directory has been current, so a replica that is still blank is of a new shard. */
+    public void allowFounding() {
+        mayFound = true;
     }
 
     public void compareWithArchiveBy(Predicate<Replica> mayStand, Predicate<Replica> isOutdated,
-            Predicate<Replica> awaitsStore) {
+            Predicate<Replica> awaitsStore, Consumer<Replica> onPeersAnswer) {
+        clearedByPeer = onPeersAnswer;
         archiveAllows = mayStand;
         behindArchive = isOutdated;
         awaitingArchive = awaitsStore;

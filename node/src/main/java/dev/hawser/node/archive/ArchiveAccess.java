@@ -3,6 +3,7 @@ package dev.hawser.node.archive;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.stores.S3Keys;
 import dev.hawser.stores.Stores;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveAccess implements AutoCloseable {
     private final Directory directory;
     private final Path credentials;
+    private ArchiveCredentials shown;
     private @Nullable ArchiveLocation openedAt;
     private @Nullable ObjectStore opened;
     private @Nullable ObjectStore former;
@@ -18,6 +20,7 @@ public final class ArchiveAccess implements AutoCloseable {
     public ArchiveAccess(Directory directory, Path credentials) {
         this.directory = directory;
         this.credentials = credentials;
+        shown = new ArchiveCredentials(credentials);
     }
 
     /** A move closes the old store, so that no work goes on waiting for it. */
@@ -25,12 +28,11 @@ public final class ArchiveAccess implements AutoCloseable {
         ArchiveLocation location = directory.archive();
         if (location != null && !location.equals(openedAt)) {
             close();
-            // A node has one set of credentials, which must not be shown to a server that they are not for.
-            boolean changesServer = openedAt != null && openedAt.isS3() && location.isS3()
-                    && !openedAt.endpoint().equals(location.endpoint());
-            former = openedAt == null || changesServer ? null : open(openedAt);
+            ArchiveLocation left = openedAt == null ? directory.formerArchive() : openedAt;
+            former = left == null ? null : reopen(left, location);
             openedAt = location;
-            opened = open(location);
+            shown = new ArchiveCredentials(credentials);
+            opened = Stores.open(location, directory.cluster(), shown);
         }
         return opened;
     }
@@ -40,8 +42,13 @@ public final class ArchiveAccess implements AutoCloseable {
         return former;
     }
 
-    private ObjectStore open(ArchiveLocation location) {
-        return Stores.open(location, directory.cluster(), new ArchiveCredentials(credentials));
+    /** A node has one file of credentials, and the new server's must not be shown to the old. That gets what it was last shown. */
+    private @Nullable ObjectStore reopen(ArchiveLocation left, ArchiveLocation next) {
+        if (!left.isS3() || !next.isS3() || left.endpoint().equals(next.endpoint())) {
+            return Stores.open(left, directory.cluster(), shown);
+        }
+        S3Keys keys = shown.lastGiven();
+        return keys == null ? null : Stores.open(left, directory.cluster(), () -> keys);
     }
 
     @Override

@@ -22,6 +22,7 @@ public final class ArchiveCredentials implements Supplier<S3Keys> {
 
     private final Path file;
     private volatile @Nullable Parsed last;
+    private volatile @Nullable S3Keys given;
 
     /** A node's. The file is read for each request, so replacing it needs no restart. */
     ArchiveCredentials(Path file) {
@@ -63,10 +64,17 @@ public final class ArchiveCredentials implements Supplier<S3Keys> {
                 throw new StoreException(StoreException.Kind.DENIED, "this node has no credentials for the archive:"
                         + " write " + ID + " and " + SECRET + " to " + file);
             }
+            given = keys;
             return keys;
         } catch (IOException e) {
             throw new StoreException(StoreException.Kind.DENIED, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Those of the last request, or null if there has been none. */
+    @Nullable
+    S3Keys lastGiven() {
+        return given;
     }
 
     private S3Keys fromFile() throws IOException {

@@ -93,12 +93,12 @@ public final class AdminOperations {
         directory = engine.directory();
     }
 
-    public static void register(NodeContext node, Operations operations) {
+    public static void register(NodeContext node, Operations operations) throws IOException {
         AdminOperations admin = new AdminOperations(node);
         RollCalls.register(node, operations);
         new WipeOperations(node.engine(), node.config().data()).register(operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
-        RecoveryOperations.register(node.engine(), operations);
+        RecoveryOperations.register(node.engine(), node.config().data(), operations);
         operations.registerForAdmins(AdminClient.STATUS,
                 (credential, _) -> new Reply.Result(admin.status(credential.admin()).encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,

@@ -4,13 +4,10 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
-import dev.hawser.archive.catalog.DirectoryTree;
+import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.store.StoreException;
-import dev.hawser.directory.Directory;
-import dev.hawser.directory.Protections;
-import dev.hawser.directory.records.Change;
 import dev.hawser.engine.Engine;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
@@ -19,7 +16,6 @@ import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.ForkException;
-import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.RestoreException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -51,9 +47,9 @@ public final class RecoveryArchiveOperations {
                 (_, call) -> archive.withCatalog(catalog -> read(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(AdminClient.ARCHIVE_RECOVERIES,
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
-        // With a body, it applies none, and gives those that a put-back keeps.
+        // With a body, it applies none, and says what they hold.
         operations.registerForAuthority(ORDERS,
-                (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::protections));
+                (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::laterOrders));
         operations.registerForAuthority(PURGES, (_, call) -> archive
                 .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(ENDS,
@@ -70,20 +66,14 @@ public final class RecoveryArchiveOperations {
                 shard -> gate.certificates(shard).findFirst().map(ArchiveCertificate::through).orElse(0L));
     }
 
-    /** Of every history, so a run that follows an interrupted one finds them too. Then any damage that may hide more. */
-    private byte[] protections(Catalog catalog) {
-        DirectoryTree tree = new DirectoryTree(catalog, engine.directory().genesis(), (_, _) -> true);
-        List<Directory> archived = tree.branches().stream().map(DirectoryTree.Branch::directory).toList();
-        return new WireWriter().list(Protections.lackedBy(engine.directory(), archived), Change::write)
-                .string(archived.stream().flatMap(each -> Stream.ofNullable(tree.damage(each))).findFirst().orElse(""))
-                .toBytes();
+    private byte[] laterOrders(Catalog catalog) {
+        return LaterOrders.of(catalog, engine.directory()).write(new WireWriter()).toBytes();
     }
 
     /** Brings this node's copy of the directory as far as the archive's. Returns why it could not, or an empty text. */
     private byte[] takeOrders(Catalog catalog) {
         try {
-            List<Delta> deltas = EraChoice.read(catalog.store(), engine.directory().cluster(),
-                    new HistoryChoice(EraChoice.number(catalog.era()), List.of(), null)).deltas();
+            List<Delta> deltas = EraChoice.deltas(catalog, engine.directory().cluster());
             return engine.recover(steps -> {
                 steps.takeArchived(deltas);
                 return new byte[0];

@@ -11,6 +11,8 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -30,13 +32,16 @@ public final class RecoveryOperations {
     public static final String BUSY = "another command is recovering those shards";
 
     private final Engine engine;
+    private final RequiredOrders required;
 
-    private RecoveryOperations(Engine engine) {
+    private RecoveryOperations(Engine engine, Path data) {
         this.engine = engine;
+        required = new RequiredOrders(engine, data);
     }
 
-    static void register(Engine engine, Operations operations) {
-        RecoveryOperations node = new RecoveryOperations(engine);
+    static void register(Engine engine, Path data, Operations operations) throws IOException {
+        RecoveryOperations node = new RecoveryOperations(engine, data);
+        node.required.resume();
         operations.registerForAdmins(COPIES, (_, call) -> node.copies(new WireReader(call.body())));
         operations.registerForAdmins(DIRECTORY_COPY,
                 (_, _) -> node.step((recoveries, out) -> recoveries.directoryCopy().write(out)));
@@ -73,7 +78,7 @@ public final class RecoveryOperations {
         long command = in.i64();
         Set<Integer> shards = shards(in);
         if (in.hasMore()) {
-            engine.requireOrders(in.list(Integer.MAX_VALUE, WireReader::bytes));
+            required.require(in.list(Integer.MAX_VALUE, WireReader::bytes));
         }
         return engine.<Reply>recover(steps -> steps.isBusy(command, shards)
                 ? Reply.Failure.of(ErrorCode.BAD_REQUEST, BUSY)

@@ -58,6 +58,7 @@ public enum Domain {
     RULING("hw4.ruling"),
     APPROVAL("hw4.approval"),
     KEY_OFFER("hw5.key-offer"),
+    FOUNDED("hw5.founded"),
     CHECKED("hw1.checked");
     // @formatter:on
 

@@ -324,7 +324,9 @@ public final class Boot implements Platform {
 
     @Override
     public @Nullable ObjectStore archive() {
-        return engine == null || engine.directory().archive() == null ? null : world.archive;
+        return engine == null || engine.directory().archive() == null
+                ? null
+                : Objects.requireNonNullElse(machine.ownStore, world.archive);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.sim.world;
 
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
@@ -43,6 +44,8 @@ public final class Machine {
     byte @Nullable [] directoryBase;
     Signer signer;
     boolean firstBoot;
+    /** In place of the world's, as for a machine that lacks its mount. Change it only while the machine is off. */
+    public @Nullable ObjectStore ownStore;
     long extraSyncNanos;
     /** Whether it is in one of the pauses of {@link #stutter}, for which heartbeats wait in their sockets. */
     boolean stuttering;

@@ -9,12 +9,18 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.Simulation;
 import dev.hawser.sim.checks.Check;
+import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
+import dev.hawser.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,10 +236,10 @@ class LostMajorityTest {
         });
     }
 
-    /** See {@code journal/bugs/d3-vouch-for-empty-disks.md}. */
-    @Test
-    void withNoArchiveAShardWhoseMembersAreAllRebuiltBeginsAgain() {
-        Stage.play(1, Shape.plain(6, 3, 1), s -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardWhoseMembersAreAllRebuiltWaitsForARecovery(boolean areCutOff) {
+        Stage.play(Shape.plain(6, 3, 1), s -> {
             List<Machine> rebuilt = List.of(s.a, s.b, s.c);
             s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.getLast()));
             s.recover();
@@ -241,10 +247,37 @@ class LostMajorityTest {
             s.endsDown();
             s.world.history.acceptLoss(0, 0);
             rebuilt.forEach(Machine::restoreFirstBoot);
+            if (areCutOff) {
+                // Those would begin a directory too, and so a cluster with no tenants.
+                s.assume(!Stage.ids(s.a, s.b, s.c).containsAll(s.world.keys.genesis().voters(DIRECTORY)));
+                s.isolate(s.a, s.b, s.c);
+            }
             rebuilt.forEach(Machine::start);
-            String symptom = "it begins from nothing, with no recovery";
-            KnownBug.shows(symptom, () -> s.never(10 * SECOND, symptom, () -> s.anyLeads(s.a, s.b, s.c)));
+            s.never(10 * SECOND, "it begins from nothing", () -> s.anyLeads(s.a, s.b, s.c));
+            s.network.heal();
+            s.never(10 * SECOND, "it begins from nothing", () -> s.anyLeads(s.a, s.b, s.c));
+            s.acceptLoss(0);
+            assertEquals(1, s.commit().version());
         });
+    }
+
+    @Test
+    void aNewShardTakesNoEventUntilTheDirectoryKnowsOfIt() {
+        World world = new World(new Dice(1), Shape.plain(6, 3, 2), null);
+        int[] early = {0};
+        assertNull(Simulation.judge(1, world, () -> {
+            world.machines().forEach(Machine::start);
+            new Operator(world).raiseLevel();
+            assertTrue(world.scheduler.runUntil(() -> {
+                Directory directory = world.history.directory();
+                early[0] += (int) world.network.running().stream().map(Boot::engine)
+                        .filter(engine -> engine.directory().level() >= Build.FIFTH_LEVEL && !directory.isFounded(0)
+                                && engine.replica(0) != null && engine.replica(0).takesProposals())
+                        .count();
+                return directory.isFounded(0);
+            }, 20 * SECOND));
+        }).failure());
+        assertEquals(0, early[0]);
     }
 
     @Test

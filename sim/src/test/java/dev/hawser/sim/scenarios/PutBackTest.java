@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -9,11 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.ForkException;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
@@ -247,6 +250,47 @@ class PutBackTest {
             s.until("an alarm says so", () -> hasAlarm(s));
             s.run(20 * SECOND);
             assertThrows(ForkException.class, () -> AbandonedArchiveTest.cut(s));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aClusterThatBeginsAgainAddsNothingToTheArchivesCatalog() {
+        Archiving.playArchived((s, _) -> {
+            s.endChecks();
+            s.endsDown();
+            s.nodes.forEach(Machine::restoreFirstBoot);
+            Set<String> before = Set.copyOf(Archiving.objects(s).keySet());
+            s.world.history.acceptLoss(Shards.DIRECTORY, 0);
+            s.world.history.acceptLoss(0, 0);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.world.history.follow(s.a.boot().engine().directory());
+            s.operator.raiseLevel();
+            s.until("the level is raised", s.operator::isIdle);
+            new Archivist(s.world, s.operator).setArchive();
+            s.until("it has the archive", () -> s.a.boot().archive() != null);
+            s.run(10 * SECOND);
+            assertEquals(List.of(), Archiving.objects(s).keySet().stream()
+                    .filter(name -> name.startsWith("eras/") && !before.contains(name)).toList());
+        });
+    }
+
+    @Test
+    void theLongestLogGoesOnByItsPeersAnswers() {
+        Archiving.playArchived((s, _) -> {
+            Machine leader = s.leader(Archiving.members(s));
+            s.settle();
+            long last = s.last(leader).index();
+            s.isolate(leader);
+            s.world.call(leader.boot(), s.newAppend(), _ -> {});
+            s.run(50 * MILLI);
+            s.assume(s.last(leader).index() > last);
+            s.nodes.forEach(Machine::kill);
+            s.network.heal();
+            leader.ownStore = new MemoryStore();
+            s.nodes.forEach(Machine::start);
+            s.within(30 * SECOND, "it leads", () -> s.replica(leader).takesProposals());
             s.endsDown();
         });
     }

@@ -1,0 +1,223 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Provisioning;
+import dev.hawser.archive.catalog.LaterOrders;
+import dev.hawser.cli.support.Folders;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
+import dev.hawser.node.operations.RecoveryArchiveOperations;
+import dev.hawser.protocol.Shards;
+import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a put-back makes of the orders that came after its copies. */
+@ExtendWith(ShortWaits.class)
+@Timeout(300)
+class PutBackOrdersTest {
+    private static final String PUT_BACK = "node vouch --accept-loss --put-back";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void freezesDeletionsAndTheHoldsOfLostTenantsAreKept() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create frozen");
+            cluster.ok("tenant create deleted");
+            Executable putBack = copy(cluster);
+            cluster.ok("tenant freeze frozen");
+            cluster.ok("tenant delete deleted --yes");
+            cluster.ok("tenant create late");
+            cluster.ok("hold add late");
+            Vaults.flush(cluster);
+            assertDoesNotThrow(putBack);
+
+            cluster.ok(PUT_BACK);
+            Directory directory = cluster.running(1).engine().directory();
+            assertAll(() -> assertTrue(directory.tenant("frozen").frozen(), "the freeze"),
+                    () -> assertTrue(directory.rules().isDeleted("deleted"), "the deletion"),
+                    () -> assertEquals(1, directory.rules().of("late").holds().size(), "the hold"));
+        }
+    }
+
+    @Test
+    void soAreRevocationsThatLeaveNoLastingAdmin() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            Path personal = dir.resolve("personal.profile");
+            cluster.ok("credential create --admin --expires 30d --out " + personal);
+            Executable putBack = copy(cluster);
+            Path first = Files.copy(cluster.profile, dir.resolve("first.profile"));
+            Files.copy(personal, cluster.profile, StandardCopyOption.REPLACE_EXISTING);
+            cluster.ok("credential create --admin");
+            cluster.ok("credential revoke "
+                    + HexFormat.of().toHexDigits(Provisioning.credentialId(Profile.load(first).key())));
+            Vaults.flush(cluster);
+            assertDoesNotThrow(putBack);
+
+            cluster.ok(PUT_BACK);
+            assertNull(cluster.running(1).engine().directory().unrevoked(Profile.load(first).key()));
+        }
+    }
+
+    @Test
+    void oneNodesWordDeletesNoTenant() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            Vaults.flush(cluster);
+            byte[] lie = new LaterOrders(List.of(new Change.DeleteTenant("acme")), List.of(), List.of(), "")
+                    .write(new WireWriter()).toBytes();
+            cluster.misreport(1, RecoveryArchiveOperations.ORDERS, _ -> lie);
+            assertTrue(cluster.ok(PUT_BACK).err().contains("too few nodes"));
+            assertFalse(cluster.running(1).engine().directory().rules().isDeleted("acme"));
+        }
+    }
+
+    @Test
+    void theKeptOrdersOutlastARestart() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            cluster.awaitAtRest();
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                ClusterStatus status = admin.survey();
+                new RecoveryCalls(admin).halt(1, List.of(1, 2, 3), List.of(Shards.DIRECTORY));
+                var _ = KeptProtections.handOver(admin, status, List.of(new Change.SetFrozen("acme", true)), null);
+            }
+            cluster.stop(1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.await("it serves", () -> cluster.running(1).engine().isCurrent());
+            assertTrue(cluster.running(1).engine().directory().tenant("acme").frozen());
+        }
+    }
+
+    /** The old place is away during the move, and so has no sign of it, as after a move by an earlier release. */
+    @Test
+    void itIsRefusedAtAPlaceThatDoesNotShowTheMove() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path next = dir.resolve("next");
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            Executable putBack = copy(cluster);
+            Vaults.copy(vault, next);
+            Path away = Files.move(vault, dir.resolve("away"));
+            cluster.ok("archive set " + next);
+            cluster.ok("hold add acme");
+            Vaults.flush(cluster);
+            cluster.stop(1, 2, 3);
+            Files.move(away, vault);
+            cluster.start(1, 2, 3);
+            assertDoesNotThrow(putBack);
+
+            cluster.refused(PUT_BACK, "Make the old place a copy of the new one");
+            Vaults.copy(next, vault);
+            assertTrue(cluster.ok(PUT_BACK).err().contains("Kept from the archive"));
+        }
+    }
+
+    @Test
+    void anOldPlaceIsToldOnceItIsBackAndPassesOnceItIsACopy() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path next = dir.resolve("next");
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            Executable putBack = copy(cluster);
+            Vaults.copy(vault, next);
+            Path away = Files.move(vault, dir.resolve("away"));
+            cluster.ok("archive set " + next);
+            Vaults.flush(cluster);
+            Files.move(away, vault);
+            cluster.await("every member has told both places", () -> count(vault, "left") > 0
+                    && count(vault, "directory") == count(next, "directory")
+                    && count(vault, "left") == count(next, "arrived"));
+            Vaults.copy(vault, next);
+            assertDoesNotThrow(putBack);
+
+            cluster.refused(PUT_BACK, "has moved to " + next);
+            Vaults.copy(next, vault);
+            cluster.ok(PUT_BACK);
+        }
+    }
+
+    private static long count(Path place, String folder) throws IOException {
+        try (Stream<Path> clusters = Files.list(place)) {
+            return clusters.map(each -> each.resolve("eras/" + "0".repeat(16)).resolve(folder).toFile().list())
+                    .filter(Objects::nonNull).flatMap(Stream::of).filter(name -> !name.startsWith(".")).count();
+        }
+    }
+
+    @Test
+    void soIsOneToBeforeThereWasAnArchive() throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 1, Map.of())) {
+            Executable putBack = copy(cluster);
+            cluster.ok("archive set " + dir.resolve("vault"));
+            assertDoesNotThrow(putBack);
+            cluster.refused(PUT_BACK, "knows of none");
+            assertTrue(cluster.ok(PUT_BACK + " --without-archive").err().contains("Repeat `hawser archive set`"));
+        }
+    }
+
+    @Test
+    void theArchiveKnowsOfNodesThatAnOlderRosterLacks() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            Executable putBack = copy(cluster);
+            Path roster = new AuthoritySecrets(cluster.profile)
+                    .roster(cluster.running(1).engine().directory().cluster())
+                    .path();
+            byte[] older = Files.readAllBytes(roster);
+            cluster.ok(
+                    "node add --host 127.0.0.1 --zone z4 --port " + cluster.sparePort + " --out " + cluster.bundle(4));
+            cluster.start(4);
+            cluster.awaitAtRest();
+            Vaults.flush(cluster);
+            cluster.stop(4);
+            Files.write(roster, older);
+            assertDoesNotThrow(putBack);
+            cluster.refused(PUT_BACK, "no answer from node 4");
+        }
+    }
+
+    /** Copies the whole bundles. The result puts them back, and starts them. */
+    private Executable copy(OperatedCluster cluster) throws Exception {
+        cluster.awaitAtRest();
+        if (cluster.running(1).engine().directory().archive() != null) {
+            Vaults.flush(cluster);
+        }
+        cluster.stop(1, 2, 3);
+        for (int node = 1; node <= 3; node++) {
+            assertEquals(0, new ProcessBuilder("cp", "-a", cluster.bundle(node).toString(),
+                    dir.resolve("copy-" + node).toString()).start().waitFor());
+        }
+        cluster.start(1, 2, 3);
+        cluster.awaitAtRest();
+        return () -> {
+            cluster.stop(1, 2, 3);
+            for (int node = 1; node <= 3; node++) {
+                Folders.delete(cluster.bundle(node));
+                Files.move(dir.resolve("copy-" + node), cluster.bundle(node));
+            }
+            cluster.start(1, 2, 3);
+            cluster.await("all answer", () -> cluster.run("status --json").json().path("nodes").size() == 3
+                    && !cluster.run(PUT_BACK + " --dry-run --without-archive --gone 4").err().contains("no answer"));
+        };
+    }
+}
