@@ -72,8 +72,12 @@ public final class Positions {
 
     record Name(String tenant, String name) {}
 
-    /** A save that may or may not have been written. */
-    record Unsettled(String cursor, long expectedVersion, String eventId) {}
+    /**
+     * A save that may or may not have been written.
+     *
+     * @param cursor null once no later save is a repeat of it
+     */
+    record Unsettled(@Nullable String cursor, long expectedVersion, String eventId) {}
 
     private final Map<Name, Unsettled> unsettled;
     private final Feeds feeds;
@@ -100,6 +104,11 @@ public final class Positions {
     }
 
     public CompletableFuture<Saved> loadAsync(String name) {
+        // The reader begins anew, perhaps after a reset, and may come to the same cursor again.
+        unsettled.computeIfPresent(new Name(tenant, name),
+                (same, last) -> last.expectedVersion == Request.Append.ANY_VERSION
+                        ? new Unsettled(null, last.expectedVersion, last.eventId)
+                        : last);
         return read(name).thenApply(Held::saved);
     }
 
@@ -292,7 +301,7 @@ public final class Positions {
     /** For a save that other clients may repeat. Of those with one {@code requestId}, only the first is stored. */
     public CompletableFuture<Saved> saveAsync(String name, String cursor, long expectedVersion, UUID requestId) {
         requireCursor(cursor);
-        return append(name, cursor, Roster.NONE, SaveId.eventIdOf(requestId), expectedVersion);
+        return append(name, cursor, Roster.NONE, SaveId.eventIdOf(requestId), false, expectedVersion);
     }
 
     private static void requireCursor(String cursor) {
@@ -304,40 +313,35 @@ public final class Positions {
 
     /** An empty cursor deletes. */
     CompletableFuture<Saved> write(String name, String cursor, Roster roster, SaveId id, long expectedVersion) {
-        return append(name, cursor, roster, id.eventId(Events.newId()), expectedVersion);
+        return append(name, cursor, roster, id.eventId(Events.newId()), true, expectedVersion);
     }
 
     private CompletableFuture<Saved> append(String name, String cursor, Roster roster, String eventId,
-            long expectedVersion) {
+            boolean isOwnId, long expectedVersion) {
         // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
-        if (last != null && last.expectedVersion == Request.Append.ANY_VERSION
-                && expectedVersion == last.expectedVersion
-                && !last.cursor.equals(cursor)) {
-            // No version fences that save, so it could arrive after a reset. Once it is stored, it would be a duplicate.
-            return append(name, last.cursor, roster, last.eventId, expectedVersion).handle((saved, error) -> {
-                if (error != null && unsettled.containsKey(position)) {
-                    throw error instanceof CompletionException wrapped ? wrapped : new CompletionException(error);
-                }
-                return position;
-            }).thenCompose(settled -> append(name, cursor, roster, eventId, expectedVersion));
-        }
         // Workers read the position after a failure, and may then write another roster beside the same cursor.
         boolean repeatable = !SaveId.parse(eventId).namesBatch();
-        boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
-                && last.expectedVersion == expectedVersion
+        boolean isRetry = last != null && cursor.equals(last.cursor);
+        // No version fences a plain save, which could arrive after a reset. So the next one takes its id, whatever its cursor.
+        boolean takesId = repeatable && last != null && last.expectedVersion == expectedVersion
+                && (isRetry || (isOwnId && expectedVersion == Request.Append.ANY_VERSION))
                 && unsettled.remove(position, last);
-        Event event = new Event(last != null && isRetry ? last.eventId : eventId,
-                Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
+        Event event = new Event(last != null && takesId ? last.eventId : eventId, Limits.POSITION_TYPE,
+                cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
-                .thenApply(reply -> {
-                    if (reply instanceof Reply.Failure failure && repeatable
-                            && (failure.code() == ErrorCode.OUTCOME_UNKNOWN
-                                    || (isRetry && failure.code().isPassing()))) {
+                .thenCompose(reply -> {
+                    ErrorCode code = reply instanceof Reply.Failure failure ? failure.code() : null;
+                    if (takesId && (code == ErrorCode.ID_CONFLICT || (!isRetry && reply.duplicate()))) {
+                        // The earlier save is stored, and can do no more harm.
+                        return append(name, cursor, roster, eventId, isOwnId, expectedVersion);
+                    } else if (code != null && repeatable
+                            && (code == ErrorCode.OUTCOME_UNKNOWN || (takesId && code.isPassing()))) {
                         unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));
                     }
-                    return new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version());
+                    return CompletableFuture
+                            .completedFuture(new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version()));
                 });
     }
 

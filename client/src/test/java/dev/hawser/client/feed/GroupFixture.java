@@ -113,12 +113,15 @@ abstract class GroupFixture {
     }
 
     Reply write(Request.Append append) {
-        if (saves.stream().anyMatch(save -> save.id().equals(append.events().get(0).id()))) {
-            return new Reply.Appended(saves.size(), "", 0);
+        Event save = append.events().get(0);
+        Event first = saves.stream().filter(old -> old.id().equals(save.id())).findAny().orElse(null);
+        if (first != null) {
+            return save.repeats(first)
+                    ? new Reply.Appended(saves.indexOf(first) + 1, "", 0)
+                    : Reply.Failure.of(ErrorCode.ID_CONFLICT, "other content");
         } else if (append.expectedVersion() != saves.size() && append.expectedVersion() != Request.Append.ANY_VERSION) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "another version", 0, saves.size());
         }
-        Event save = append.events().get(0);
         saves.add(namesNoBatch
                 ? new Event("s-" + Events.newId(), save.type(), save.data(), false, save.metadata())
                 : save);

@@ -16,9 +16,11 @@ import dev.hawser.client.OutcomeUnknownException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No reader's place is dropped or replaced in silence. */
@@ -112,6 +114,28 @@ class LostPlacesTest extends GroupFixture {
 
         write(late.get(0));
         assertEquals(2, unsaved(GROUP).size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
+    void theSaveAfterAnUnknownOneAndAResetIsStoredAsItIs(boolean arrived, int replayed) {
+        append(other);
+        append(other);
+        positions.save("mailer", feeds.beginning(GROUP.scope()));
+        losesSaves = true;
+        assertThrows(OutcomeUnknownException.class,
+                () -> positions.save("mailer", feeds.page(GROUP.scope(), null, 2).cursor()));
+        losesSaves = false;
+        if (arrived) {
+            write(late.get(0));
+        }
+        new Feeds(this::send, "key", "cluster", ForkJoinPool.commonPool()).positions("acme").reset("mailer", false);
+
+        String cursor = feeds.page(GROUP.scope(), positions.load("mailer").cursor(), replayed).cursor();
+        int written = saves.size();
+        assertEquals(new Positions.Saved(cursor, written + 1), positions.save("mailer", cursor));
+        write(late.get(0));
+        assertEquals(2 - replayed, unsaved(GROUP).size());
     }
 
     private List<StoredEvent> append(int shard) {
