@@ -102,6 +102,11 @@ public record Event(String id, String type, byte[] data, boolean json, byte[] me
                 && (Arrays.equals(data, stored.data) || (json && Arrays.equals(compact(), stored.compact())));
     }
 
+    /** The least {@link #size} of a stored event that this one could repeat. */
+    public int leastSize() {
+        return json ? compact().length : data.length;
+    }
+
     /** The data without white space outside its strings. No parser would keep its numbers and escapes as written. */
     private byte[] compact() {
         WireWriter out = new WireWriter(data.length);

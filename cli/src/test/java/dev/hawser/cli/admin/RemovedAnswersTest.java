@@ -25,6 +25,7 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import dev.hawser.client.feed.Worker;
 import dev.hawser.engine.requests.PositionLags;
+import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -44,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -85,6 +87,7 @@ class RemovedAnswersTest {
             checkAll("hidden");
             cluster.ok("archive purge");
             checkAll("gone");
+            checkOtherEventsWithPurgedIds();
             cluster.stop(1, 2, 3);
             cluster.start(1, 2, 3);
             cluster.awaitAtRest();
@@ -239,6 +242,20 @@ class RemovedAnswersTest {
         assertPage("[] next 0 kept 2", "log-b", ReadOptions.forward());
         assertPage("[] next 0 kept 2", "log-b", ReadOptions.backward());
         assertPage("[1, 2, 3] next 0 kept 0", "kept", ReadOptions.forward());
+    }
+
+    private void checkOtherEventsWithPurgedIds() {
+        Function<Event, String> verdict = event -> {
+            try {
+                return client.append("acme", "log-a", List.of(event)).duplicate() ? "duplicate" : "written";
+            } catch (HawserException refusal) {
+                return refusal.code().name();
+            }
+        };
+        assertEquals("duplicate",
+                verdict.apply(Event.json("a3", "T", "\"" + GONE + "\"").withMetadata("{\"try\": 2}")));
+        assertEquals("ID_CONFLICT", verdict.apply(Event.json("a3", "T", "\"" + GONE + ", too\"")));
+        KnownBug.shows("but was: <duplicate>", () -> assertEquals("ID_CONFLICT", verdict.apply(kept("a3"))));
     }
 
     private void checkAppends() {

@@ -34,7 +34,9 @@ final class AtomicAppends {
         }
 
         boolean isRepeatedBy(UnsequencedAppend retry, int at) {
-            return section.hasStubs() || Overlap.repeats(retry, at, section.unsequenced().events().get(place));
+            return section.hasStubs()
+                    ? Overlap.mayRepeat(retry.events().get(at), section.unsequenced().dataBytes())
+                    : Overlap.repeats(retry, at, section.unsequenced().events().get(place));
         }
     }
 

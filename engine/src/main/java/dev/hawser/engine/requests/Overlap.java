@@ -91,10 +91,11 @@ final class Overlap {
                 .findFirst().orElseThrow(() -> new DamagedException(shard, 0));
         Event event = unsequenced.events().get(compared);
         long version = entry.firstVersion(section) + entry.placeOf(section, key);
-        // Once the stored event is purged, the id alone decides.
         Event stored = entry.remains(section) == Remains.EVENTS ? entry.stored(section, version).event() : null;
-        if (stored != null && (!repeats(unsequenced, compared, stored)
-                || (comparesMetadata && !Arrays.equals(event.metadata(), stored.metadata())))) {
+        if (stored == null
+                ? !mayRepeat(event, entry.dataBytes(section))
+                : !repeats(unsequenced, compared, stored)
+                        || (comparesMetadata && !Arrays.equals(event.metadata(), stored.metadata()))) {
             changed.add(event.id());
         } else if (firstNew < compared) {
             misplace(event, unsequenced.events().get(firstNew).id());
@@ -111,6 +112,11 @@ final class Overlap {
     static boolean repeats(UnsequencedAppend retry, int at, Event stored) {
         Event event = retry.events().get(at);
         return PositionSaves.isSave(retry) ? PositionSaves.repeats(event, stored) : event.repeats(stored);
+    }
+
+    /** The same once that is purged. Only its append's size is left to go by, and that had metadata and white space in it. */
+    static boolean mayRepeat(Event event, int purgedBytes) {
+        return event.leastSize() <= purgedBytes;
     }
 
     private void misplace(Event event, String after) {

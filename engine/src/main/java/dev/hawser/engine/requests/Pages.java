@@ -121,7 +121,8 @@ public final class Pages {
             }
             EntryView entry = view(shard, index);
             int section = sectionOf(entry, shard, tenant, read.stream(), version);
-            while (section >= 0 && events.size() < read.limit()) {
+            // The index gives a head for each section as it takes an entry in, so the entry may go on past this one.
+            while (section >= 0 && version <= head.version() && events.size() < read.limit()) {
                 events.add(entry.stored(section, version));
                 bytes += 64 + events.getLast().event().size();
                 memory += Footprint.of(events.getLast());

@@ -163,27 +163,38 @@ final class Reads {
     /** From any thread. */
     void usage(HostedShard shard, PendingRead pending, Tenant tenant) {
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
-                () -> countUsage(shard, pending, tenant, loop.now() + loop.timeouts.archiveRead()), shard::refusal));
+                () -> countUsage(shard, pending, tenant, loop.store.rulings(shard.id).lastRemoval(),
+                        loop.now() + loop.timeouts.archiveRead()),
+                shard::refusal));
     }
 
-    private void countUsage(HostedShard shard, PendingRead pending, Tenant tenant, long deadline) {
+    private void countUsage(HostedShard shard, PendingRead pending, Tenant tenant, long lastRemoval, long deadline) {
         inTurn(shard, pending, history -> {
             if (history.rulings(shard.id).isDeleted(tenant.id())) {
                 return Removed.TENANT_DELETED;
             }
-            try {
-                Usage removed = removedUsage.of(history, shard, tenant.id());
-                Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
-                return new Reply.Usage(usage.events(), usage.bytes(), Math.max(0, usage.events() - removed.events()),
-                        Math.max(0, usage.bytes() - removed.bytes()));
-            } catch (UnfinishedCountException more) {
-                if (loop.platform.nanos() - deadline > 0) {
-                    return STILL_COUNTING;
-                }
-                countUsage(shard, pending, tenant, deadline);
-                return null;
+            Reply.Usage usage = usage(history, shard, tenant, lastRemoval);
+            if (usage != null || loop.platform.nanos() - deadline > 0) {
+                return usage != null ? usage : STILL_COUNTING;
             }
+            countUsage(shard, pending, tenant, lastRemoval, deadline);
+            return null;
         });
+    }
+
+    /** Null if the count takes another turn. */
+    private Reply.@Nullable Usage usage(History history, HostedShard shard, Tenant tenant, long lastRemoval) {
+        Usage removed = removedUsage.of(history, shard, tenant.id(), lastRemoval);
+        if (removed == null) {
+            return null;
+        }
+        try {
+            Usage usage = history.usage(shard.id, tenant.id(), shard.committed());
+            return new Reply.Usage(usage.events(), usage.bytes(), Math.max(0, usage.events() - removed.events()),
+                    Math.max(0, usage.bytes() - removed.bytes()));
+        } catch (UnfinishedCountException more) {
+            return null;
+        }
     }
 
     /** From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5. */

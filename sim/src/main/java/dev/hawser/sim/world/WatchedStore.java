@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The real store, with a record beside it of what each replica has written and what a sync has covered. */
 public final class WatchedStore implements Store {
+    /** Heads lack so many events, as while the index is taking in an entry with several appends to one stream. */
+    public int headsBehind;
+
     /** One replica's writes. */
     public static final class Shadow {
         public final List<History.Fact> log = new ArrayList<>();
@@ -366,7 +369,8 @@ public final class WatchedStore implements Store {
         if (readsFail) {
             throw new InjectedError();
         }
-        return store.head(shard, streamKey);
+        Head head = store.head(shard, streamKey);
+        return headsBehind == 0 ? head : new Head(head.version() - headsBehind, head.index());
     }
 
     @Override

@@ -69,4 +69,16 @@ class PackedBatchesTest {
             assertTrue(results.get(6) instanceof Reply.Appended last && last.written() == 1);
         });
     }
+
+    @Test
+    void aPageEndsAtItsHeadThoughTheEntryGoesOn() {
+        Stage.play(s -> {
+            results(s, IntStream.range(0, 5).mapToObj(i -> append("s", "e" + i, 9)).toList());
+            s.endChecks();
+            s.a.boot().store().headsBehind = 2;
+            Reply.Page page = (Reply.Page) s.ask(s.a, new Request.Read(s.key, Stage.TENANT, "s", 1, 100, false, null));
+            s.a.boot().store().headsBehind = 0;
+            assertEquals(List.of(3L, 3L), List.of(page.head(), page.events().getLast().version()));
+        });
+    }
 }
