@@ -19,7 +19,7 @@ Each test was seen to fail without its fix.
 | Found by | What was wrong | Fix | Test |
 |---|---|---|---|
 | A model tester of the fix | `StringConverter` turned the Latin-1 keys `Müller` and `Möller` into one. | Its text with U+FFFD makes a bad record, even if the producer meant that character. Refusing the converter would stop every sink that has sound keys. | `SinkIT.keysThatStringConverterHasChangedAreNotMerged` |
-| A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | `{type}` is refused beside all tenants. A first fix only kept the separator out of tenants' names, and a second model tester showed that a type with a space still stopped the source for all. Escapes would rename topics in silence. | `SettingsIT` |
+| A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | `{type}` is refused beside all tenants, and at a topic's start, where it could name Connect's own. A first fix only kept the separator out of tenants' names, and a second model tester showed that a type with a space still stopped the source for all. Escapes would rename topics in silence. | `SettingsIT` |
 | The same | Metadata that is not UTF-8 was changed. | It goes in `hawser.metadata_base64`. | `EventMapperTest` |
 | The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRecoveryStopsATaskThatLostItsOffsetButNotOneThatAcceptsLoss` |
 | A model, by reading | With `StringConverter` for values, which may be the worker's, the source writes an array's address for the data. | `UnsafeSettings` refuses that. | `SettingsIT` |

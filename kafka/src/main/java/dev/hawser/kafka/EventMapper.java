@@ -28,8 +28,12 @@ final class EventMapper {
         this.topic = new Template<>(topic, EventMapper::field);
     }
 
-    /** Throws {@link IllegalArgumentException} if no event would give a name that Kafka takes. */
+    /** Throws {@link IllegalArgumentException} if no event would give a name that Kafka takes, or an event could give any. */
     static void requireTopic(String text) {
+        if (text.startsWith("{type}")) {
+            throw new IllegalArgumentException(
+                    "put a prefix before {type}, or whoever appends an event can write to any topic, Connect's own too");
+        }
         StoredEvent plainest = new StoredEvent("a", "a", 1, 1, 0, Event.json("a", "a", "1"));
         if (!TOPIC.matcher(new EventMapper(text).topic.fill(plainest)).matches()) {
             throw new IllegalArgumentException(

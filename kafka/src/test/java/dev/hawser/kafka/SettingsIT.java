@@ -44,6 +44,7 @@ class SettingsIT extends Rig {
             source | hawser.tenant                | Either set hawser.tenant
             source | hawser.all.tenants=true      | Either set hawser.tenant
             source | hawser.topic                 | hawser.topic
+            source | hawser.topic={type}          | any topic
             source | hawser.topic=a b             | ASCII letters
             source | hawser.topic={key}           | no placeholder {key}
             """)

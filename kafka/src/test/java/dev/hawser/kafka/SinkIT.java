@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.testkit.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,19 @@ class SinkIT extends Rig {
 
         runSink(2, "hawser.topic.generations=" + name + ":2");
         assertEquals(4, hawser.data(name).size());
+    }
+
+    @Test
+    void aRecordOfARemadeTopicThatIsTheSameInEveryByteIsNewToo() throws Exception {
+        sendRequests("same");
+        runSink(1);
+        resetOffsets();
+        broker.admin.deleteTopics(List.of(name)).all().get();
+        broker.createTopic(name, 1);
+        sendRequests("same");
+        runSink(1);
+        List<String> stored = hawser.data(name);
+        KnownBug.shows("expected: <[100, 100]> but was: <[100]>", () -> assertEquals(List.of("100", "100"), stored));
     }
 
     private void sendRequests(String... requests) throws Exception {
