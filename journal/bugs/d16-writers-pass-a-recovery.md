@@ -23,3 +23,6 @@
 | `Importer` forgot an unknown outcome once a retry got `frozen`, `forbidden` or `unauthenticated`. | Real: it called events unstored that might be stored. It now ends as unknown, and the command exits with 3. A tolerant sink still makes such a record a dead letter. The leader looks for a repeat before it looks at a freeze, so that is wrong only if the first try arrives after the unfreezing. | `ImporterTest.aRefusalAfterAnUnknownOutcomeIsDefiniteOnlyIfEveryTryGetsIt` |
 | `Importer.confirm` had no time limit in a sink's `put`. | Real. It keeps to the time of `flush`. | `ImporterTest.aFlushKeepsToItsTimeWhileARefusalWaitsForAShard` |
 | A sink whose converters change gets `id_conflict` for redeliveries. | By reading, it does, and nothing is lost. But the message advised a new generation, which would store the topic twice. It now names both causes. | None |
+| A guard missed a lost tenant whose shard needed no recovery. | Real. It now names the directory's history too, so any recovery of the directory stops these writers. A leader that is still copying that history cannot check it, and the writer's next question then does. | `GivenUpEventsTest.aGuardedWriterDoesNotGoOnInATenantThatTookALostOnesName`, `ImporterTest.itDoesNotEndWellAfterARecoveryOfTheDirectory` |
+| Just after `cluster upgrade`, a node that is behind gave a false `lost_in_restore`. | Real by reading: it called the history unknown. A node now always names it, and says apart from that whether guards are taken. | `ImporterTest.aNodeThatHasYetToHearOfTheUpgradeReportsNoLoss` |
+| A recovery between the parts of an HTTPS import goes unnoticed. | Real by reading, and open. Parts are separate requests, as appends are, so only the caller could carry a guard from one to the next. The manual says what to do. | None |

@@ -33,4 +33,4 @@ A model tester, whose part was the clients, found these. Each test was seen to f
 |---|---|---|
 | A rewritten `ca.pem` stranded a TypeScript client whose seed was down. | `Nodes.renew` forgot the nodes that it had found. They stay, unless all the seeds are new. | `trust.test.js` |
 | `dataJson` and `RawJson` lost the white space around a value. | The scanner passed over it, and a body cannot hold it. An append takes `data_text` as an import does, which a node of `66bfdd3c` refuses. | `calls.test.js` |
-| A node that had not heard of a new tenant gave 403 for its receipts and exports. | It now asks the cluster where the tenant is, and forbids only if that does. | `UnknownTenantTest` |
+| A node that had not heard of a new tenant gave 403 for its receipts and exports. | It now forbids only once its directory is shown to be current. A first fix asked other nodes with the caller's key, which passed the test, and gave 401 in the tester's script. | `UnknownTenantTest` |

@@ -8,15 +8,16 @@ import dev.hawser.wire.WireWriter;
  *
  * @param history as {@link Reply.History} named it. In any other history, nothing is written, and the answer is
  *     {@link ErrorCode#LOST_IN_RESTORE}.
+ * @param directory the same for the directory, whose recovery may give up a tenant and all its events
  * @param comparesMetadata whether an event that has a stored one's id, and other metadata, is a conflict
  */
-public record Guard(int history, boolean comparesMetadata) {
-    public static final Guard NONE = new Guard(Anchor.UNKNOWN, false);
+public record Guard(int history, int directory, boolean comparesMetadata) {
+    public static final Guard NONE = new Guard(Anchor.UNKNOWN, Anchor.UNKNOWN, false);
 
     static final int KIND = 23;
 
     public Guard {
-        if (history == Anchor.UNKNOWN && comparesMetadata) {
+        if (history == Anchor.UNKNOWN && (directory != Anchor.UNKNOWN || comparesMetadata)) {
             throw new IllegalArgumentException("a guard names a history");
         }
     }
@@ -27,12 +28,15 @@ public record Guard(int history, boolean comparesMetadata) {
 
     /** It comes before its request. */
     WireWriter write(WireWriter out) {
-        return isNone() ? out : out.u8(KIND).number(Integer.toUnsignedLong(history)).bool(comparesMetadata);
+        return isNone()
+                ? out
+                : out.u8(KIND).number(Integer.toUnsignedLong(history)).number(Integer.toUnsignedLong(directory))
+                        .bool(comparesMetadata);
     }
 
     static Guard read(WireReader in) {
         int history = Anchor.readBits(in);
         WireReader.require(history != Anchor.UNKNOWN, "a guard names a history");
-        return new Guard(history, in.bool());
+        return new Guard(history, Anchor.readBits(in), in.bool());
     }
 }

@@ -278,11 +278,15 @@ public sealed interface Reply {
         }
     }
 
-    /** Which restores and recoveries a shard has been through, as {@link Anchor#history}. Below level 5 that is unknown. */
-    record History(int name) implements Reply {
+    /**
+     * Which restores and recoveries a shard has been through, as {@link Anchor#history}, and which recoveries the directory has.
+     *
+     * @param guards whether the node knows that the cluster takes a {@link Guard}
+     */
+    record History(int name, int directory, boolean guards) implements Reply {
         @Override
         public void write(WireWriter out) {
-            out.u8(24).number(Integer.toUnsignedLong(name));
+            out.u8(24).number(Integer.toUnsignedLong(name)).number(Integer.toUnsignedLong(directory)).bool(guards);
         }
     }
 
@@ -428,6 +432,12 @@ public sealed interface Reply {
         }
 
         /** For a writer that holds a {@link Guard}. */
+        public static Failure ofAnotherDirectory() {
+            return of(ErrorCode.LOST_IN_RESTORE,
+                    "the directory has been recovered since this writer began, which may have lost a tenant and its events");
+        }
+
+        /** The same for a shard. */
         public static Failure ofAnotherHistory(int shard) {
             return of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
                     + " has been through a restore or a recovery, which may have lost what this writer stored before");
@@ -516,7 +526,7 @@ public sealed interface Reply {
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
             case 21 -> new Erased(in.string(), in.bool(), in.bool());
             case 22 -> new Usage(in.number(), in.number(), in.number(), in.number());
-            case 24 -> new History(Anchor.readBits(in));
+            case 24 -> new History(Anchor.readBits(in), Anchor.readBits(in), in.bool());
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

@@ -6,6 +6,7 @@ import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.protocol.Shards;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -15,12 +16,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Keeps a long series of writes in one history of each shard: the one that the shard had when it was first asked. A restore or a
+ * Keeps a long series of writes in one history of each shard, and of the directory: the one that it had when it was first asked. A restore or a
  * recovery begins another, which may lack the earlier writes. The later ones then get {@code lost_in_restore}, so that none
  * overtakes those that were lost. Below level 5 it guards nothing. Applications get one with their {@link Importer}.
  */
@@ -33,6 +35,7 @@ public final class HistoryGuard {
     private final Map<Request, CompletableFuture<Reply>> underWay = new ConcurrentHashMap<>();
     private final Map<String, ShardRange> tenants = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> histories = new ConcurrentHashMap<>();
+    private final AtomicInteger directory = new AtomicInteger(Anchor.UNKNOWN);
 
     /** For events whose JSON has been checked, and whose arrays nobody will change. See {@link Guard#comparesMetadata}. */
     public HistoryGuard(HawserClient client, boolean comparesMetadata) {
@@ -63,6 +66,7 @@ public final class HistoryGuard {
     /** The histories, by shard, of those that had already been restored or recovered when they first answered. */
     public SortedMap<Integer, Integer> recovered() {
         SortedMap<Integer, Integer> recovered = new TreeMap<>(histories);
+        recovered.put(Shards.DIRECTORY, directory.get());
         recovered.values().removeAll(List.of(Anchor.UNKNOWN, Anchor.ORIGINAL));
         return recovered;
     }
@@ -79,14 +83,20 @@ public final class HistoryGuard {
 
     private CompletableFuture<Integer> historyNow(int shard) {
         return ask(new Request.History(key, shard)).thenApply(reply -> {
-            int now = Reply.Failure.UNKNOWN_REQUEST.equals(reply)
-                    ? Anchor.UNKNOWN
-                    : expect(Reply.History.class, reply).name();
-            int first = histories.merge(shard, now, (known, told) -> known == Anchor.UNKNOWN ? told : known);
-            if (first != now) {
+            Reply.History now = Reply.Failure.UNKNOWN_REQUEST.equals(reply)
+                    ? new Reply.History(Anchor.UNKNOWN, Anchor.UNKNOWN, false)
+                    : expect(Reply.History.class, reply);
+            // A node that has yet to hear of level 5 offers no guard, and still names the history.
+            int firstDirectory = directory
+                    .updateAndGet(known -> known == Anchor.UNKNOWN && now.guards() ? now.directory() : known);
+            int first = histories.merge(shard, now.guards() ? now.name() : Anchor.UNKNOWN,
+                    (known, told) -> known == Anchor.UNKNOWN ? told : known);
+            if (first != Anchor.UNKNOWN && first != now.name()) {
                 throw HawserException.of(Reply.Failure.ofAnotherHistory(shard));
+            } else if (first != Anchor.UNKNOWN && firstDirectory != now.directory()) {
+                throw HawserException.of(Reply.Failure.ofAnotherDirectory());
             }
-            return now;
+            return first;
         });
     }
 
@@ -116,7 +126,9 @@ public final class HistoryGuard {
         Integer known = histories.get(shard);
         then(known == null ? historyNow(shard) : CompletableFuture.completedFuture(known),
                 history -> sender.accept(
-                        guarded.apply(history == Anchor.UNKNOWN ? Guard.NONE : new Guard(history, comparesMetadata)),
+                        guarded.apply(history == Anchor.UNKNOWN
+                                ? Guard.NONE
+                                : new Guard(history, directory.get(), comparesMetadata)),
                         onReply),
                 onReply);
     }

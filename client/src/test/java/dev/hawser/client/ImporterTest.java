@@ -37,6 +37,8 @@ class ImporterTest {
     private final List<Integer> sent = new ArrayList<>();
     private long added;
     private int history = Anchor.ORIGINAL;
+    private int directory = Anchor.ORIGINAL;
+    private boolean guards = true;
     private boolean silent;
 
     static Stream<Reply.Failure> slowComparisons() {
@@ -165,6 +167,26 @@ class ImporterTest {
         assertThrows(Importer.RefusedException.class, importer::flush);
     }
 
+    @Test
+    void itDoesNotEndWellAfterARecoveryOfTheDirectory() throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1), ImporterTest::stored);
+        add(importer, 10, 1);
+        importer.flush();
+        directory++;
+        assertEquals(ErrorCode.LOST_IN_RESTORE, assertThrows(HawserException.class, importer::finish).code());
+    }
+
+    @Test
+    void aNodeThatHasYetToHearOfTheUpgradeReportsNoLoss() throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1), ImporterTest::stored);
+        add(importer, 10, 1);
+        importer.flush();
+        guards = false;
+        importer.finish();
+        history++;
+        assertEquals(ErrorCode.LOST_IN_RESTORE, assertThrows(HawserException.class, importer::finish).code());
+    }
+
     private Importer importer(Duration patience, IntFunction<Reply> answer) {
         return over((request, onReply) -> {
             sent.add(((Request.Append) request).events().size());
@@ -178,7 +200,7 @@ class ImporterTest {
             if (!(request instanceof Request.Write write)) {
                 onReply.accept(request instanceof Request.Locate
                         ? new Reply.Located(new ShardRange(0, 1, 1))
-                        : silent ? DOWN : new Reply.History(history));
+                        : silent ? DOWN : new Reply.History(history, directory, guards));
             } else if (write.guard().isNone() || write.guard().history() == history) {
                 writes.accept(request, onReply);
             } else {

@@ -208,7 +208,7 @@ final class MockCluster implements AutoCloseable {
         } else if (request instanceof Request.Locate) {
             return new Reply.Located(SHARDS, new TenantProof(0, Hash.ZERO, List.of()).encode());
         } else if (request instanceof Request.History) {
-            return new Reply.History(Anchor.ORIGINAL);
+            return new Reply.History(Anchor.ORIGINAL, Anchor.ORIGINAL, true);
         } else if (request instanceof Request.Append append) {
             return node == leader ? append(append) : misrouted;
         } else if (request instanceof Request.Read read) {

@@ -157,7 +157,7 @@ public final class Engine {
                 then -> directoryReads.await(current -> then.accept(current && isCurrent())));
         enforcer = new Enforcer(shards, approvals);
         purgeLog = new PurgeLog(loop, approvals);
-        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants::lossOf, approvals,
+        requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants, approvals,
                 new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         foundings = new Foundings(shards, flusher, directoryWriter::report, directoryReads::await);
@@ -287,6 +287,13 @@ public final class Engine {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.post(() -> directoryWriter.append(List.of(record), reply::complete));
         return reply;
+    }
+
+    /** Gives true once this node's directory has all that was committed before now, or false if that cannot be shown in time. */
+    public CompletableFuture<Boolean> syncDirectory() {
+        CompletableFuture<Boolean> current = new CompletableFuture<>();
+        loop.post(() -> directoryReads.await(current::complete));
+        return current;
     }
 
     /** Has the orders that the cluster was founded with appended, once this node leads the directory. */

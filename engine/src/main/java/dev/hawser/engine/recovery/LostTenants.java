@@ -1,5 +1,6 @@
 package dev.hawser.engine.recovery;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Tenant;
@@ -9,6 +10,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.OverruledLogs;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.engine.requests.LostTokens;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A recovery of the directory may give up a tenant's creation, and no call can then reach its events. A node may hold those without ever
  * having known the tenant. So once in each history of the directory, it searches its logs for events of no tenant, and sets them aside.
  */
-public final class LostTenants {
+public final class LostTenants implements LostTokens {
     private static final Reply.Failure TOKEN_GIVEN_UP = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
             "this tenant was created after a recovery, and the token is not its own. If it is of an earlier tenant of this name,"
                     + " which the recovery gave up, append its events again");
@@ -59,8 +61,18 @@ public final class LostTenants {
      * The refusal for a token that is not the tenant's, or null if no recovery explains that. Only the lost tenant's id could show whose
      * it is, and that may be on no disk. From any thread.
      */
+    @Override
     public Reply.@Nullable Failure lossOf(Tenant tenant, String token) {
         return tenant.number() >= oldTenants && Token.isWellFormed(token) ? TOKEN_GIVEN_UP : null;
+    }
+
+    @Override
+    public int directoryHistory() {
+        if (!sync.hasAllDeltas()) {
+            return Anchor.UNKNOWN;
+        }
+        int mixed = Long.hashCode(sync.history().id().high());
+        return mixed == Anchor.UNKNOWN ? Anchor.ORIGINAL : mixed;
     }
 
     public void tick() {

@@ -1,11 +1,15 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Tenant;
 import org.jspecify.annotations.Nullable;
 
-/** Knows which foreign tokens a recovery may explain. */
+/** Knows the directory's recoveries, and which foreign tokens they may explain. */
 public interface LostTokens {
     /** The refusal for a token that is not the tenant's, or null if no recovery explains that. From any thread. */
     Reply.@Nullable Failure lossOf(Tenant tenant, String token);
+
+    /** Names the directory's recoveries, as {@link Anchor#history} does a shard's. It is unknown until this node has all deltas. From any thread. */
+    int directoryHistory();
 }

@@ -1,6 +1,8 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -184,6 +186,8 @@ public final class RequestHandler {
             // On one peer's word the key may be a revoked one, so it is not told which tenants exist. A key that
             // names its tenants learns nothing from being sent on to their shards.
             reply.accept(new Reply.Failure(ErrorCode.MISROUTED, "this node serves no shard", 0, version));
+        } else if (request instanceof Request.Write write && isOfAnotherDirectory(write.guard())) {
+            retryAfterDirectorySync(request, reservation, version, sync, Reply.Failure.ofAnotherDirectory(), reply);
         } else if (name != null && tenant == null) {
             retryAfterDirectorySync(request, reservation, version, sync, FORBIDDEN, reply);
         } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Write write
@@ -215,6 +219,15 @@ public final class RequestHandler {
                         : Reply.Failure.of(ErrorCode.UNAVAILABLE, trouble);
             default -> directory.routes();
         };
+    }
+
+    /** A leader that is still copying the directory's history lets the write pass, and its writer's next question finds the loss. */
+    private boolean isOfAnotherDirectory(Guard guard) {
+        if (guard.isNone()) {
+            return false;
+        }
+        int recoveries = lostTokens.directoryHistory();
+        return recoveries != Anchor.UNKNOWN && recoveries != guard.directory();
     }
 
     private static boolean allows(Credential credential, Request request) {
@@ -376,8 +389,12 @@ public final class RequestHandler {
     }
 
     private @Nullable Reply history(int id, PendingRead pending) {
+        int recoveries = lostTokens.directoryHistory();
+        if (recoveries == Anchor.UNKNOWN) {
+            return Reply.Failure.of(ErrorCode.BEHIND, "this node is still copying the directory's history");
+        }
         return id < directory.shardCount()
-                ? startRead(id, pending, shard -> reads.history(shard, pending))
+                ? startRead(id, pending, shard -> reads.history(shard, recoveries, pending))
                 : Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no shard " + id);
     }
 

@@ -8,7 +8,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.HawserException;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
@@ -100,7 +99,7 @@ public final class ProofOperations {
         if (!credential.mayRead(name)) {
             return NOT_READABLE;
         } else if (tenant == null) {
-            return refusalOfUnknown(call.key(), name);
+            return refusalOfUnknown(name);
         }
         try {
             return new Reply.Result(operation.serve(new ProofCalls(client.withKey(call.key()), name), tenant, in));
@@ -111,16 +110,10 @@ public final class ProofOperations {
         }
     }
 
-    /** The tenant may be newer than this node's copy of the directory. Only a node that is current forbids a search for it. */
-    private Reply refusalOfUnknown(String key, String tenant) {
-        try {
-            client.withKey(key).locate(tenant);
-            return NOT_HEARD_OF;
-        } catch (HawserException refusal) {
-            return refusal.code() == ErrorCode.FORBIDDEN || refusal.code() == ErrorCode.BAD_REQUEST
-                    ? NOT_READABLE
-                    : refusal.failure();
-        }
+    /** The tenant may be newer than this node's copy of the directory. */
+    private Reply refusalOfUnknown(String tenant) {
+        boolean current = engine.syncDirectory().completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
+        return current && directory.tenant(tenant) == null ? NOT_READABLE : NOT_HEARD_OF;
     }
 
     private byte[] receipt(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {

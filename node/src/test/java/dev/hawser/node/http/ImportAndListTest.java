@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Guard;
@@ -167,13 +168,15 @@ class ImportAndListTest {
                 .name();
         Request.Append append = new Request.Append(key, "guarded", "s", Request.Append.ANY_VERSION,
                 List.of(Event.json("a", "", "1")));
-        for (Request elsewhere : List.of(append.guarded(new Guard(history + 1, false)),
-                new Request.Batch(key, "guarded", append.appends(), new Guard(history + 1, false)))) {
+        for (Request elsewhere : List.of(append.guarded(new Guard(history + 1, Anchor.ORIGINAL, false)),
+                new Request.Batch(key, "guarded", append.appends(), new Guard(history + 1, Anchor.ORIGINAL, false)))) {
             Reply reply = client.send(elsewhere).join();
             assertEquals(ErrorCode.LOST_IN_RESTORE,
                     ((Reply.Failure) (reply instanceof Reply.Batch batch ? batch.results().get(0) : reply)).code());
         }
-        assertEquals(1, ((Reply.Appended) client.send(append.guarded(new Guard(history, false))).join()).written());
+        assertEquals(1,
+                ((Reply.Appended) client.send(append.guarded(new Guard(history, Anchor.ORIGINAL, false))).join())
+                        .written());
     }
 
     @Test

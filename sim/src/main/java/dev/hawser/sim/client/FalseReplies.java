@@ -88,7 +88,7 @@ final class FalseReplies {
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, "token", 1);
             case Request.Feed feed -> new Reply.FeedPage(List.of(), feed.after(), false);
             case Request.Usage _ -> new Reply.Usage(0, 0, 0, 0);
-            case Request.History _ -> new Reply.History(0);
+            case Request.History _ -> new Reply.History(0, 0, false);
             case Request.Streams _ -> new Reply.Streams(List.of(), false);
             case Request.AskTunnel _,Request.OpenTunnel _ -> new Reply.Result(new byte[0]);
             case Request.Routes _,Request.Call _ -> directory.routes();

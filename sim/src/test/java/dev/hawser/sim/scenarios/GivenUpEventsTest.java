@@ -5,10 +5,13 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -196,6 +199,23 @@ class GivenUpEventsTest {
             Stage.assertRefused(read.apply(token), ErrorCode.LOST_IN_RESTORE);
             Stage.assertRefused(read.apply(token.substring(4)), ErrorCode.BAD_TOKEN);
             Stage.assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.BAD_TOKEN);
+        });
+    }
+
+    @Test
+    void aGuardedWriterDoesNotGoOnInATenantThatTookALostOnesName() {
+        play(s -> {
+            loseTenant(s);
+            String key = createTenant(s);
+            s.run(2 * SECOND);
+            List<Machine> far = List.of(farSide(s));
+            Reply.History now = assertInstanceOf(Reply.History.class, s.ask(s.d, new Request.History(key, 0)));
+            assertEquals(Anchor.ORIGINAL, now.name(), "the shard itself has had no recovery");
+            Request.Append third = new Request.Append(key, LATE_TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
+                    List.of(Event.json("third", "", "3")));
+            Stage.assertRefused(s.ask(s.leader(far), third.guarded(new Guard(now.name(), Anchor.ORIGINAL, false))),
+                    ErrorCode.LOST_IN_RESTORE);
+            assertEquals(1, s.commit(far, third.guarded(new Guard(now.name(), now.directory(), false))).version());
         });
     }
 
