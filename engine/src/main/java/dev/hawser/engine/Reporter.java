@@ -23,11 +23,16 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Puts together a {@link NodeReport}, on the loop. */
 record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas former, FailureDetector failureDetector,
         RequestHandler requestHandler,
         DirectorySync sync, DirectoryWriter directoryWriter, DirectoryReporter directoryReporter, CopyMeter copyMeter) {
+    private static final long STALLED_NANOS = 2_000_000_000L;
+    private static final String STALLED = "appends wait for over 2 s at this leader, and it has not handed its shards over;"
+            + " check its links to its peers, its CPU and its disk, and stop it if `hawser node safe-to-stop` allows";
+
     NodeReport report(long boot, long keyRank, boolean lossAccepted) {
         List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
@@ -38,10 +43,18 @@ record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas f
         return new NodeReport(loop.self(), boot, keyRank, loop.directory.version(), ready,
                 directoryReporter.unreachable(),
                 loop.store.trouble(), loop.store.hasDamage(), !sync.hasAllDeltas(),
-                failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
+                failureDetector.clientAccess().isUnreachable(), replicas, rejected, alarms(replicas),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
                 failureDetector.room(loop.self()), copyMeter.gainedPerSecond(),
                 former.all().stream().map(this::report).toList(), lossAccepted, directoryReporter.isCutOff());
+    }
+
+    /** A node hands over only if its peers are far quicker, and only once it can, so its verdict may not tell of this. */
+    private List<String> alarms(List<ReplicaReport> replicas) {
+        return failureDetector.score.lasting() > STALLED_NANOS
+                && replicas.stream().anyMatch(replica -> replica.leader() == loop.self())
+                        ? Stream.concat(loop.alarms().stream(), Stream.of(STALLED)).toList()
+                        : loop.alarms();
     }
 
     private ReplicaReport report(HostedShard shard) {

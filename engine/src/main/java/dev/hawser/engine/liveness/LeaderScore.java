@@ -183,7 +183,7 @@ public final class LeaderScore {
     }
 
     /** See {@link Delays#lasting}. */
-    long lasting() {
+    public long lasting() {
         return lasting;
     }
 

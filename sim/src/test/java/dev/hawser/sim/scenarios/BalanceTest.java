@@ -7,16 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.directory.Build;
+import dev.hawser.engine.NodeReport;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +65,22 @@ class BalanceTest {
             s.a.choke(0);
             load.run(25);
             assertEquals(atHome, load.led());
+        });
+    }
+
+    @Test
+    void aLeaderThatKeepsShardsWhichItCannotSendSaysSo() {
+        play((s, load) -> {
+            List<CompletableFuture<NodeReport>> during = new ArrayList<>();
+            s.nodes.forEach(node -> node.choke(TRICKLE));
+            s.world.scheduler.after(6 * SECOND, () -> s.nodes.forEach(node -> {
+                during.add(node.boot().engine().report());
+                node.choke(0);
+            }));
+            load.run(16);
+            Predicate<NodeReport> saysSo = report -> report.alarms().toString().contains("appends wait");
+            assertTrue(during.stream().map(CompletableFuture::resultNow).anyMatch(saysSo), "no node says so");
+            assertTrue(s.nodes.stream().map(s::report).noneMatch(saysSo));
         });
     }
 
