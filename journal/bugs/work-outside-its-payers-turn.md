@@ -10,7 +10,8 @@
 | A list of 1,000 lagging positions got no answer, and was read on after its caller had left. | `Positions.list` counted every lag, 20 GB in all. | A page ends after 3 s, with `next`. | `PositionListTest`, which failed before |
 | 170 followers of prefixes gave a neighbour's append 165 ms. | The loop made and hashed each prefix of each committed stream's name, for every length that anyone waited on. | One running hash finds those that someone waits for. | `WaitersTest.prefixesOfManyLengthsThatDoNotMatchCostLittle`, which failed before |
 | By reading: erasures paid no quota. | They do not pass through `Appends`. | They have a quota of their own. | `TurnsTest.erasuresHaveAQuotaOfTheirOwn`, which failed before |
+| By reading: one tenant's lagging positions delayed its neighbours' gauges. | The survey read up to 50 GB for one tenant, with no pause. | It pauses between positions, and leaves a tenant after 64 MiB. The next goes on from there. | `TurnsTest.aSurveyOfLags...`, which failed before |
 
-**Left, by reading.** The survey of positions' lags has one thread, so a tenant with many lagging positions delays its neighbours' gauges. Gaps that are held for an HTTPS reader are charged to no pool.
+**Left, by reading.** Up to 90 of a tenant's receipts each read an entry twice, outside its turns. Gaps that are held for an HTTPS reader are charged to no pool.
 
-**Cost.** A tenant with a quota may erase one stream a second for each KiB of it. After removals, the stored part of `usage` is counted 16 MiB a call. A count that outlasts eight failure timeouts is refused, and the next goes on.
+**Cost.** The gauge of a tenant whose positions need more than 64 MiB can be too low for some surveys. A tenant with a quota may erase one stream a second for each KiB of it. After removals, the stored part of `usage` is counted 16 MiB a call. A count that outlasts eight failure timeouts is refused, and the next goes on.

@@ -14,6 +14,7 @@ import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -35,10 +36,14 @@ public final class PositionLags {
     private static final List<Integer> PAGE_LIMITS = List.of(1, 16, 256);
     /** For one tenant's positions on one shard, beyond those. The next survey goes on where they run out. */
     private static final int MOST_FURTHER_PAGES = 1000;
+    /** Likewise, of the entries that are read for them. One tenant's would otherwise keep all the others from their turns. */
+    private static final long MOST_BYTES = 4 * EntryMeter.TURN_BYTES;
     private static final byte[] POSITIONS = Limits.POSITION_PREFIX.getBytes(StandardCharsets.UTF_8);
 
     /** A tenant's position, and when the oldest event that it has not passed was appended */
     public record Behind(String tenant, Id128 position, long unreadMillis) {}
+
+    private record Keeper(Id128 tenant, int shard) {}
 
     private record Save(Id128 position, Store.Head head) {}
 
@@ -61,6 +66,8 @@ public final class PositionLags {
     private final Store store;
     /** Until a position moves or events are removed, the same event waits for it. That may be only in the archive by now. */
     private Map<Save, Search> known = Map.of();
+    /** For those whose last survey ran out, the rank of the position with which the next begins. */
+    private final Map<Keeper, Integer> resumeAt = new HashMap<>();
     private int furtherPages;
 
     public PositionLags(ShardsView shards, Store store) {
@@ -81,7 +88,7 @@ public final class PositionLags {
                 // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
                 if (shard != null && shard.isAnswering() && goesOn.getAsBoolean()
                         && (tenant.shards().width() > 1 || shard.redirection() == null)) {
-                    survey(tenant, id, found);
+                    survey(tenant, id, found, goesOn);
                 }
             }
         }
@@ -91,11 +98,19 @@ public final class PositionLags {
                 .toList();
     }
 
-    private void survey(Tenant tenant, int shard, Map<Save, Search> found) {
+    private void survey(Tenant tenant, int shard, Map<Save, Search> found, BooleanSupplier goesOn) {
         furtherPages = 0;
-        for (Save save : read(tenant, history -> saves(history, tenant, shard), List.<Save>of())) {
+        long mostRead = EntryMeter.bytes() + MOST_BYTES;
+        Keeper keeper = new Keeper(tenant.id(), shard);
+        int first = Objects.requireNonNullElse(resumeAt.remove(keeper), 0);
+        List<Save> saves = read(tenant, history -> saves(history, tenant, shard), List.of());
+        for (int turn = 0; turn < saves.size(); turn++) {
+            int rank = (first + turn) % saves.size();
+            Save save = saves.get(rank);
             Search search = Objects.requireNonNullElseGet(known.get(save), () -> new Search(tenant.name()));
-            if (search.unreadMillis == NOTHING_UNREAD || read(tenant, _ -> mayBeRemoved(search), true)) {
+            if (EntryMeter.bytes() >= mostRead || !goesOn.getAsBoolean()) {
+                resumeAt.putIfAbsent(keeper, rank);
+            } else if (search.unreadMillis == NOTHING_UNREAD || read(tenant, _ -> mayBeRemoved(search), true)) {
                 search.lastRemovals.clear();
                 search.unreadMillis = read(tenant, history -> oldestUnread(history, tenant, shard, save, search),
                         NOTHING_UNREAD);
@@ -153,12 +168,16 @@ public final class PositionLags {
         return oldest;
     }
 
+    private boolean mayReadFurther(History history) {
+        return furtherPages++ < MOST_FURTHER_PAGES && !history.hasHadItsTurn();
+    }
+
     private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from,
             Search search) {
         long after = search.clearThrough.getOrDefault(shard.id, from);
         long lastRemoval = store.rulings(shard.id).lastRemoval();
         for (int i = 0; after < shard.committed()
-                && (i < PAGE_LIMITS.size() || furtherPages++ < MOST_FURTHER_PAGES); i++) {
+                && (i < PAGE_LIMITS.size() || mayReadFurther(history)); i++) {
             Request.Feed request = new Request.Feed("", feed.tenant(), feed.stream(), shard.id, after,
                     PAGE_LIMITS.get(Math.min(i, PAGE_LIMITS.size() - 1)), 0, Anchor.START, feed.filter(), null);
             Reply.FeedPage page = Objects.requireNonNull(

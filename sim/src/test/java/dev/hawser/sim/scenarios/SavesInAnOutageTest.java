@@ -12,6 +12,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -76,6 +77,16 @@ class SavesInAnOutageTest {
             assertEquals(4, version(save(s, "b", start(s), 3)));
             assertEquals(3, version(save(s, "a", end, ANY)));
         });
+    }
+
+    /** The leader cannot tell it from the late try below. */
+    @Test
+    void aNewSaveOfACursorBehindTheTrimStillNeedsTheStore() {
+        Cursor[] old = new Cursor[1];
+        play(s -> {
+            old[0] = end(s);
+            assertEquals(1, version(save(s, "zz", start(s), ANY)));
+        }, s -> KnownBug.shows("this needs the archive", () -> version(save(s, "a", old[0], ANY))));
     }
 
     @Test

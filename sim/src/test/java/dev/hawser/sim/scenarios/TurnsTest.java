@@ -2,10 +2,12 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
@@ -15,11 +17,13 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.directory.records.Change;
+import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.storage.EntryMeter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -165,6 +169,25 @@ class TurnsTest {
             Bill second = new Bill(s, usage);
             assertEquals(first.reply, second.reply);
             assertTrue(second.bytes < MIB, second.bytes + " bytes");
+        });
+    }
+
+    @Test
+    void aSurveyOfLagsLeavesATenantThatHasReadItsShareAndGoesOnThereTheNextTime() {
+        play(s -> {
+            Cursor cursor = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
+            cursor.moveTo(Cursor.Place.after(0, s.last(s.a).anchor()));
+            storeAudit(s, 1);
+            Event save = Event.binary("s", Limits.POSITION_TYPE, cursor.text().getBytes(StandardCharsets.US_ASCII));
+            IntStream.range(0, 100).forEach(i -> s.commit(List.of(s.a), new Request.Append(s.key, Stage.TENANT,
+                    Limits.POSITION_PREFIX + i, Request.Append.ANY_VERSION, List.of(save))));
+
+            PositionLags lags = s.a.boot().engine().positionLags();
+            long before = EntryMeter.bytes();
+            assertFalse(lags.survey(() -> true).isEmpty());
+            long bytes = EntryMeter.bytes() - before;
+            assertTrue(bytes < 70 * MIB, bytes + " bytes");
+            assertEquals(100, lags.survey(() -> true).size());
         });
     }
 
