@@ -30,6 +30,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -216,13 +217,18 @@ final class DirectoryStateMachine {
             if (order != null) {
                 SignedCommand command = order.command();
                 boolean expired = isOutOfTime(order, timeMillis);
+                Id128 notice = Notices.idOf(command.id());
+                boolean announces = !expired && Notices.isNeededFor(command) && outcomes.get(notice) == null
+                        && latest.objection(command, isApplied) == null;
                 // A provisioner does not get to date its own orders.
                 boolean undated = command.timeMillis() == 0 && levelBeforeEntry >= Build.FIFTH_LEVEL;
-                outcomes.add(new Outcome(command.id(), index, order.actor(level),
+                outcomes.add(new Outcome(announces ? notice : command.id(), index, order.actor(level),
                         order.byProvisioner() || expired || undated ? timeMillis : command.timeMillis(),
                         order.authority(),
                         command.summary(), accounts.nextShard(),
-                        expired ? Outcome.EXPIRED : unlessOvertaken(order, proofs, index)));
+                        expired
+                                ? Outcome.EXPIRED
+                                : announces ? Notices.PENDING : unlessOvertaken(order, proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {

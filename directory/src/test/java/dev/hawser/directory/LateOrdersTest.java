@@ -45,7 +45,22 @@ class LateOrdersTest {
 
     private String deliver(SignedCommand order) {
         cluster.commit(cluster.sign(order, 0));
+        if (cluster.directory.outcome(Notices.idOf(order.id())) != null) {
+            cluster.commit(cluster.sign(order, 0));
+        }
         return cluster.directory.outcome(order.id()).refusal();
+    }
+
+    @Test
+    void aDeletionIsListedBeforeItIsCarriedOutAndCanBeVoidedMeanwhile() {
+        SignedCommand deletion = draft(new Change.DeleteTenant("b"));
+        cluster.commit(cluster.sign(deletion, 0));
+        assertFalse(cluster.directory.rules().isDeleted("b"));
+        assertEquals(Notices.PENDING, Notices.withoutSettled(cluster.directory.audit()).getLast().refusal());
+        assertNull(deliver(draft(new Change.PlaceHold("b", HOLD, ""))));
+        assertEquals(Outcome.OVERTAKEN, deliver(deletion));
+        assertTrue(Notices.withoutSettled(cluster.directory.audit()).stream()
+                .noneMatch(line -> Notices.PENDING.equals(line.refusal())));
     }
 
     @Test

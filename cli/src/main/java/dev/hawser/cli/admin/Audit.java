@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.directory.Notices;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.protocol.Shards;
 import java.time.Instant;
@@ -26,7 +27,7 @@ public final class Audit extends AdminCommand {
             terminal().note(
                     "hawser: the directory has no leader, so an order that is not listed may still commit once it has one");
         }
-        for (Outcome order : list(admin, AdminClient::audit)) {
+        for (Outcome order : Notices.withoutSettled(list(admin, AdminClient::audit))) {
             String time = Instant.ofEpochMilli(order.timeMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
             printRow(
                     new Listed(order.index(), time, order.actor(), order.authority(), order.summary(), order.refusal()),

@@ -6,7 +6,10 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Endorsements;
+import dev.hawser.directory.Notices;
+import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -32,6 +35,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
@@ -64,6 +68,7 @@ public final class DirectoryWriter {
     /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
     private final Set<List<Integer>> takenThisSecond = new HashSet<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final UncommittedOrders uncommitted = new UncommittedOrders();
     private int ordersUnderWay;
     private List<byte[]> firstOrders = List.of();
     private boolean publishing;
@@ -186,11 +191,28 @@ public final class DirectoryWriter {
         while (!waiting.isEmpty() && ordersUnderWay < MAX_ORDERS_UNDER_WAY) {
             Waiting order = waiting.remove();
             ordersUnderWay++;
-            propose(order.records, answer -> {
+            proposeOnce(order.records, answer -> {
                 ordersUnderWay--;
                 loop.later(this::admitOrders);
                 order.reply.accept(answer);
             });
+        }
+    }
+
+    private void proposeOnce(List<byte[]> records, Consumer<Reply> reply) {
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        Id128 order = records.stream().flatMap(record -> Stream.ofNullable(DirectoryRecord.decode(record)))
+                .flatMap(PastEntries::order).filter(Notices::isNeededFor).map(SignedCommand::id).findFirst()
+                .orElse(null);
+        if (order == null || shard == null) {
+            propose(records, reply);
+        } else if (uncommitted.begin(order, shard.replica, shard.committed())) {
+            propose(records, answer -> {
+                uncommitted.answered(order, shard.replica, answer);
+                reply.accept(answer);
+            });
+        } else {
+            reply.accept(UncommittedOrders.UNDER_WAY);
         }
     }
 

@@ -23,6 +23,7 @@ import dev.hawser.api.ShardRange;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.DirectoryBase;
+import dev.hawser.directory.Notices;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.accounts.TenantRules;
@@ -306,9 +307,11 @@ public final class AdminOperations {
             return Reply.Failure.of(leads ? ErrorCode.FORBIDDEN : ErrorCode.BEHIND,
                     String.valueOf(refusal.getMessage()));
         }
-        if (directory.outcome(command.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
-                && directory.outcome(command.id()) == null) {
-            return failure;
+        for (int steps = Notices.isNeededFor(command) ? 2 : 1; steps > 0; steps--) {
+            if (directory.outcome(command.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
+                    && directory.outcome(command.id()) == null) {
+                return failure;
+            }
         }
         return directory.outcome(command.id()) == null
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN,

@@ -17,8 +17,10 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.client.Passes;
+import dev.hawser.directory.Notices;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -384,6 +386,31 @@ class RemovalOrdersTest {
         });
     }
 
+    @Test
+    void aDeletionThatExpiresWhileItWaitsToCommitIsOnlyListed() {
+        Removing.play((s, r) -> {
+            SignedCommand order = new SignedCommand(HOLD, "",
+                    s.world.trueMillis() - SignedCommand.GOOD_FOR.toMillis() + 8000,
+                    List.of(new Change.DeleteTenant(TENANT))).asOf(s.a.boot().engine().directory().position());
+            Runnable offer = () -> {
+                s.world.network.running().forEach(boot -> {
+                    var _ = boot.engine().submit(s.operator.sign(order));
+                });
+                s.run(SECOND / 10);
+            };
+            Stage.Dam acks = s
+                    .dam((_, _, message) -> message instanceof Message.BlockAck || message instanceof Message.Ack);
+            Stream.generate(() -> offer).limit(150).forEach(Runnable::run);
+            acks.release();
+            s.until("it is listed", () -> s.a.boot().engine().directory().outcome(Notices.idOf(order.id())) != null);
+            s.run(5 * SECOND);
+            offer.run();
+            s.until("it has an outcome", () -> s.a.boot().engine().directory().outcome(order.id()) != null);
+            assertEquals(Outcome.EXPIRED, s.a.boot().engine().directory().outcome(order.id()).refusal());
+        });
+    }
+
+    /** An earlier release's command names no entry, and gives no notice. */
     @Test
     void anOrderThatExpiresWhileItWaitsToCommitHasNoEffect() {
         Removing.play((s, r) -> {
