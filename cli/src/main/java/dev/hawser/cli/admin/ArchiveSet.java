@@ -55,6 +55,9 @@ public final class ArchiveSet extends AdminCommand {
             printRow(new Result(next.toString(), null), "The move to " + next + " has ended. Copy nothing more there.");
             return;
         }
+        if (!next.isSamePlaceAs(now) && !status.topology().drillAuthorities().isEmpty()) {
+            throw CliException.failed("a drill cannot move its archive, in case that place is the real one");
+        }
         // One that has archived nothing, as after a mistyped first URL, may simply be pointed elsewhere.
         if (now == null || (moves && archive.isSurelyEmpty())) {
             stores.create(next, admin.cluster());

@@ -139,7 +139,9 @@ class DrillTest {
     @Test
     void aDrillDoesNotWriteToTheRealArchive() throws IOException {
         real.refused(restore(DRILL, "vault", "unmade"), "is where the real cluster keeps its archive");
-        if (!options.equals(DRILL)) {
+        if (options.equals(DRILL)) {
+            drill.refused("archive set " + dir.resolve("vault"), "a drill cannot move its archive");
+        } else {
             // The restored cluster keeps its archive in the copy, which the era before does not know.
             real.refused(restore(DRILL + " --era 0", "copy", "unmade"), "is where the real cluster keeps its archive");
         }

@@ -12,7 +12,11 @@ final class DamagedTables {
     /** A store that spoils every table must not make the base outgrow its limit. */
     private static final int MOST_TABLES = 256;
 
+    /** After so many volumes it tries the tables again, which may have been put back. */
+    private static final int CUTS = 8;
+
     private volatile long unmergedThrough;
+    private int cuts;
     private long failedAt;
     private int failures;
 
@@ -26,10 +30,13 @@ final class DamagedTables {
         failedAt = oldest;
         if (failures >= TRIES && tables < MOST_TABLES) {
             unmergedThrough = Math.max(unmergedThrough, oldest);
+            cuts = 0;
         }
     }
 
     void cutSucceeded() {
         failures = 0;
+        cuts = unmergedThrough == 0 ? 0 : cuts + 1;
+        unmergedThrough = cuts == CUTS ? 0 : unmergedThrough;
     }
 }

@@ -59,30 +59,8 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     /** The last that was written, so that a loss which it does not mend ends the job. */
     private Hash written = Hash.ZERO;
     private @Nullable Making making;
-    /** Of the present volume, if its base is lost. */
-    private Guess guess = Guess.LOG_ORDER;
-
-    /** How a base that is lost may have been made, in the order in which that is tried. */
-    private enum Guess {
-        LOG_ORDER, BY_TENANT, SWEPT, FIFTH_LEVEL, FIFTH_LEVEL_SWEPT;
-
-        /** The first from this one on that can follow the base. */
-        Guess after(@Nullable Base previous) {
-            Guess least = previous == null || !previous.isByTenant()
-                    ? LOG_ORDER
-                    : previous.isOfFifthLevel() ? FIFTH_LEVEL : BY_TENANT;
-            return compareTo(least) < 0 ? least : this;
-        }
-
-        Recipe recipe() {
-            return new Recipe(this == SWEPT || this == FIFTH_LEVEL_SWEPT, compareTo(FIFTH_LEVEL) >= 0);
-        }
-
-        @Nullable
-        Guess next() {
-            return Stream.of(values()).filter(later -> later.compareTo(this) > 0).findFirst().orElse(null);
-        }
-    }
+    /** How many ways of making a lost base have given another. */
+    private int wrongGuesses;
 
     /** @param certified null if this log no longer has its certificate */
     private record Target(Hash base, Hash previous, long end, @Nullable Certified certified) {
@@ -145,7 +123,11 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             return has(lost);
         }
         try {
-            return (making == null ? begin(target) : making.step()) ? null : false;
+            if (making == null) {
+                return begin(target) ? null : false;
+            }
+            making.step();
+            return null;
         } catch (StoreException failure) {
             if (failure.missingName() == null || target.previous.equals(written) || target.previous.equals(Hash.ZERO)) {
                 throw failure;
@@ -153,7 +135,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             Certified before = target.certified == null ? null : target.certified.before(loop.store);
             todo.push(before == null ? Target.of(objects.base(target.previous)) : Target.of(before));
             making = null;
-            guess = Guess.LOG_ORDER;
+            wrongGuesses = 0;
             return null;
         }
     }
@@ -162,9 +144,14 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
     private byte @Nullable [] ownHeads(Base own) {
         PageRef object = own.kept().stream().filter(each -> lost.equals(objects.name(each.object()))).findFirst()
                 .orElse(null);
-        return object == null || purges.mayHaveReached() > own.sweptThrough()
+        return object == null || purgedThrough() > own.sweptThrough()
                 ? null
                 : loop.store.trims().kept(objects.shard(), object);
+    }
+
+    private long purgedThrough() {
+        return Math.max(loop.store.rulings(objects.shard()).purgedThrough(PurgeRecord.Stage.BEGUN),
+                purges.mayHaveReached());
     }
 
     /** The base with which the lost object was written. */
@@ -205,8 +192,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
 
     /** Returns false if this log does not give the volume, which another member's may, or if that could undo a purge. */
     private boolean begin(Target target) {
-        if (loop.store.rulings(objects.shard()).purgedThrough(PurgeRecord.Stage.BEGUN) >= target.end
-                || purges.mayHaveReached() >= target.end) {
+        if (purgedThrough() >= target.end) {
             return false;
         }
         Base previous = target.previous.equals(Hash.ZERO) ? null : objects.base(target.previous);
@@ -214,23 +200,26 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         long first = previous == null ? 1 : previous.end().index() + 1;
         Stretches log = new Stretches(loop.store, objects.cluster(), objects.shard(), target.end,
                 base == null ? null : base.tip().seal());
-        guess = guess.after(previous);
-        boolean byTenant = base != null ? base.isByTenant() : guess != Guess.LOG_ORDER;
+        List<Guess> guesses = base == null ? Guess.after(previous) : List.of(Guess.of(base));
+        if (wrongGuesses >= guesses.size()) {
+            return false;
+        }
+        Guess guess = guesses.get(wrongGuesses);
         Draft draft = new Draft(objects.store());
-        StoredVolume stored = byTenant
-                ? draftByTenant(target, base, log, first, draft)
+        StoredVolume stored = guess.byTenant()
+                ? draftByTenant(target, base, guess.recipe(), log, first, draft)
                 : draftInLogOrder(target, base, log, first, draft);
         if (stored != null && draft.isApproved()) {
             finish();
         } else if (stored != null) {
-            making = new Making(previous, stored, draft, base == null ? guess.recipe() : Recipe.of(base),
-                    base == null ? guess.next() : null);
+            making = new Making(previous, stored, draft, guess.recipe());
         }
         return stored != null;
     }
 
     /** Returns null if it cannot. It approves the draft if that has the lost object, and is known to be right. */
-    private @Nullable StoredVolume draftByTenant(Target target, @Nullable Base base, Stretches log, long first,
+    private @Nullable StoredVolume draftByTenant(Target target, @Nullable Base base, Recipe recipe, Stretches log,
+            long first,
             Draft draft) {
         StoredVolume certified = base == null ? null : StoredVolume.of(base);
         List<PageRef> missing = certified == null
@@ -244,7 +233,7 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
         if (!cut(log, first, volume) && (certified == null || log.from(first) == null)) {
             return null;
         } else if (certified == null) {
-            return volume.upload(keptIn(draft), guess.recipe().attempt(volume.usualAttempt(target.previous)));
+            return volume.upload(keptIn(draft), recipe.attempt(volume.usualAttempt(target.previous)));
         } else if (!volume.upload(keptIn(draft), certified.attempt()).objects().containsAll(missing)) {
             return null;
         }
@@ -324,41 +313,37 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
             publisher.publish(done.certified.certificate());
         }
         written = done.base;
-        guess = Guess.LOG_ORDER;
+        wrongGuesses = 0;
         making = null;
     }
 
     /** Makes the base twice: first as a draft, to see its digest, and then in the store. */
     private final class Making {
         private final Draft draft;
-        private final @Nullable Guess nextGuess;
         private final Supplier<BaseBuilder> builders;
         private BaseBuilder builder;
 
-        Making(@Nullable Base previous, StoredVolume volume, Draft draft, Recipe recipe, @Nullable Guess nextGuess) {
+        Making(@Nullable Base previous, StoredVolume volume, Draft draft, Recipe recipe) {
             this.draft = draft;
-            this.nextGuess = nextGuess;
             builders = () -> BaseBuilder.writing(new ShardObjects(draft, objects.cluster(), objects.shard()), previous,
                     volume, recipe, proofs::verifies, buffer);
             builder = builders.get();
         }
 
-        /** Returns false if it is another base. */
-        boolean step() {
+        void step() {
             Base made = builder.step();
             if (made == null) {
-                return true;
-            } else if (!made.digest().equals(todo.element().base)) {
+                return;
+            }
+            if (!made.digest().equals(todo.element().base)) {
                 making = null;
-                guess = Objects.requireNonNullElse(nextGuess, guess);
-                return nextGuess != null;
+                wrongGuesses++;
             } else if (draft.isApproved()) {
                 finish();
             } else {
                 draft.approve();
                 builder = builders.get();
             }
-            return true;
         }
     }
 

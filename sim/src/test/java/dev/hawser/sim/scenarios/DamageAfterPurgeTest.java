@@ -15,6 +15,7 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** No node can make a purged volume again, so the loss of its tables must not stop the next ones. */
@@ -42,6 +43,23 @@ class DamageAfterPurgeTest {
             assertTrue(s.report(s.leader(s.nodes)).alarms().toString().contains("index is damaged"));
             List<Table> tables = flush(s, Archiver.Depth.VOLUME).index();
             assertEquals(List.of(newest.index().getFirst()), tables.subList(0, tables.size() - 1));
+        });
+    }
+
+    @Test
+    void aBaseThatLeftATableAloneIsWrittenAgainAndMergesGoOnOnceThatIsBack() {
+        Archiving.playArchived((s, _) -> {
+            s.world.archive.hide(
+                    objects(s).name(flush(s, Archiver.Depth.VOLUME).index().getFirst().root().object())::equals);
+            archiveOneMore(s);
+            s.world.archive.heal();
+            Base skipping = flush(s, Archiver.Depth.VOLUME);
+            assertTrue(skipping.layout().unmergedThrough() > 0);
+            String name = objects(s).baseName(skipping.digest());
+            Archiving.objects(s).remove(name);
+            IntStream.range(0, 8).forEach(_ -> archiveOneMore(s));
+            assertArrayEquals(skipping.toBytes(), Archiving.objects(s).get(name));
+            assertEquals(0, flush(s, Archiver.Depth.VOLUME).layout().unmergedThrough());
         });
     }
 
