@@ -31,11 +31,6 @@ public final class LeaseClock {
         return Math.abs(wallNanos() - now - known.lead) < TOLERANCE_NANOS ? now + known.gained : adjust();
     }
 
-    /** How far the wall clock is ahead of the monotonic one. It changes when the wall clock is set. */
-    public long leadMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(lead());
-    }
-
     private synchronized long adjust() {
         long lead = lead();
         long change = lead - offsets.lead;

@@ -190,11 +190,6 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public long wallLeadMillis() {
-        return parts.clock().leadMillis();
-    }
-
-    @Override
     public long wallMillis() {
         return System.currentTimeMillis();
     }

@@ -30,9 +30,6 @@ public interface Platform {
     /** The time of day. It is recorded with events, and no rule for committing or electing uses it. */
     long wallMillis();
 
-    /** How far that is ahead of a clock that nobody sets. Only its changes mean anything. */
-    long wallLeadMillis();
-
     /** The newest reading, which is renewed five times a second. It costs nothing to ask, from any thread. */
     MachineLoad machineLoad();
 

@@ -63,7 +63,6 @@ public final class Enforcer {
     private final Loop loop;
     private final Approvals approvals;
     private final Map<Integer, Duties> byShard = new HashMap<>();
-    private final ClockSettings clock = new ClockSettings();
     private int tenantsListed;
     private int nextShard;
     private int begun;
@@ -75,7 +74,6 @@ public final class Enforcer {
     }
 
     public void eachSecond() {
-        clock.eachSecond(loop.platform.wallMillis(), loop.platform.wallLeadMillis());
         if (loop.directory.level() < Build.FOURTH_LEVEL) {
             return;
         }
@@ -114,7 +112,7 @@ public final class Enforcer {
     }
 
     private Duties duties(int shard) {
-        return byShard.computeIfAbsent(shard, _ -> new Duties(new MarkSchedule(loop, clock)));
+        return byShard.computeIfAbsent(shard, _ -> new Duties(new MarkSchedule(loop)));
     }
 
     private void review(HostedShard shard, Duties duties) {

@@ -26,7 +26,6 @@ final class MarkSchedule {
     private record Search(long through, boolean endsAtEvents) {}
 
     private final Loop loop;
-    private final ClockSettings clock;
     private final long startedAt;
     private long intervalMillis = LONGEST_MILLIS;
     /** The same, by the tenants that have been noted since the last one. */
@@ -34,15 +33,14 @@ final class MarkSchedule {
     private long leadMillis = SHORTEST_MILLIS;
     /** The index of the newest mark when one was last due. */
     private long triedAfter = -1;
-    /** The wall clock's lead at that time. */
+    /** The wall clock less the monotonic one at that time. It changes when the clock is set. */
     private long clockOffset;
     private Search searched = new Search(0, false);
     private boolean searching;
     private long term;
 
-    MarkSchedule(Loop loop, ClockSettings clock) {
+    MarkSchedule(Loop loop) {
         this.loop = loop;
-        this.clock = clock;
         startedAt = loop.now();
     }
 
@@ -68,10 +66,10 @@ final class MarkSchedule {
         // The search goes on between marks, so that it sees entries before they are trimmed.
         boolean isDue = hasEventsAfter(shard, times.newest().through())
                 && (sinceMillis >= intervalMillis || isFirstWanted);
-        if (!isDue && !wasMarkedByFastClocks(times, nowMillis)) {
+        if (!isDue) {
             return null;
         }
-        long offset = loop.platform.wallLeadMillis();
+        long offset = nowMillis - TimeUnit.NANOSECONDS.toMillis(loop.now() - startedAt);
         boolean failedByThisClock = triedAfter == times.lastIndex() && Math.abs(offset - clockOffset) < SHORTEST_MILLIS;
         leadMillis = failedByThisClock ? Math.min(2 * leadMillis, MOST_LEAD_MILLIS) : SHORTEST_MILLIS;
         triedAfter = times.lastIndex();
@@ -79,13 +77,7 @@ final class MarkSchedule {
         return new TimeMark(shard.committed(), nowMillis + leadMillis);
     }
 
-    /** A new mark replaces all that lie in the future. If the clocks were merely slow now, that would age events too soon. */
-    private boolean wasMarkedByFastClocks(TimeMarks times, long nowMillis) {
-        return isAhead(times, nowMillis) && times.marks().stream()
-                .allMatch(mark -> mark.timeMillis() <= nowMillis || clock.wasAway(mark.timeMillis()));
-    }
-
-    /** Whether the newest mark lies in the future. */
+    /** Whether the newest mark lies in the future. It is not replaced: if the clocks are slow now, that would age events too soon. */
     static boolean isAhead(TimeMarks times, long nowMillis) {
         return times.newest().timeMillis() > nowMillis + Objections.LATEST_MARK_MILLIS;
     }

@@ -292,11 +292,6 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public long wallLeadMillis() {
-        return clock.leadMillis();
-    }
-
-    @Override
     public long wallMillis() {
         return World.ORIGIN_MILLIS + machine.clockErrorMillis + (long) (world.scheduler.now() * clockRate) / MILLI;
     }

@@ -219,49 +219,13 @@ class RemovalOrdersTest {
             s.commit();
             long written = s.committed(s.a);
             s.run(20 * SECOND);
+            boolean expired = r.committed(Removal.class).stream()
+                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written);
             if (onlyTheLeaders) {
-                assertTrue(hasExpired(r, written));
+                assertTrue(expired);
             } else {
-                // The spell was longer than all the rest of these nodes' lives.
-                KnownBug.shows("outlives its retention",
-                        () -> assertTrue(hasExpired(r, written), "the event outlives its retention"));
+                KnownBug.shows("outlives its retention", () -> assertTrue(expired, "the event outlives its retention"));
             }
-        });
-    }
-
-    @Test
-    void eventsOfASpellOfFastClocksExpireOnceTheClocksHaveComeBack() {
-        Removing.play((s, r) -> {
-            s.run(30 * SECOND);
-            s.world.machines().forEach(machine -> machine.setClockError(YEAR_MILLIS));
-            assertNull(r.order(new Change.SetRetention(TENANT, "other", 5)));
-            s.run(20 * SECOND);
-            assertFalse(r.committed(TimeMark.class).isEmpty());
-            s.world.machines().forEach(machine -> machine.setClockError(0));
-            assertNull(r.order(new Change.SetRetention(TENANT, "", 5)));
-            s.within(20 * SECOND, "the event expires", () -> hasExpired(r, 1));
-        });
-    }
-
-    private static boolean hasExpired(Removing r, long index) {
-        return r.committed(Removal.class).stream()
-                .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= index);
-    }
-
-    @Test
-    void theyExpireEvenIfTheNodesRestartMeanwhile() {
-        Removing.play((s, r) -> {
-            s.world.machines().forEach(machine -> machine.setClockError(YEAR_MILLIS));
-            assertNull(r.order(new Change.SetRetention(TENANT, "other", 5)));
-            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
-            s.nodes.forEach(Machine::kill);
-            s.world.machines().forEach(machine -> machine.setClockError(0));
-            s.nodes.forEach(Machine::start);
-            s.recover();
-            assertNull(r.order(new Change.SetRetention(TENANT, "", 5)));
-            s.run(60 * SECOND);
-            KnownBug.shows("outlives its retention",
-                    () -> assertTrue(hasExpired(r, 1), "the event outlives its retention"));
         });
     }
 
@@ -271,11 +235,11 @@ class RemovalOrdersTest {
             s.nodes.forEach(Machine::kill);
             s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
             s.nodes.forEach(Machine::start);
-            s.run(5 * SECOND);
+            s.run(60 * SECOND);
             s.world.machines().forEach(machine -> machine.setClockError(0));
             s.recover();
             assertNull(r.order(new Change.SetRetention(TENANT, "", 600)));
-            s.run(60 * SECOND);
+            s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
             s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
             s.run(30 * SECOND);
             s.world.machines().forEach(machine -> machine.setClockError(0));
