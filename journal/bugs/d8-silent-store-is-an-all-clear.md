@@ -6,6 +6,7 @@
 - **Fix.** A restarted replica stands only on the store's answer, or after `node vouch --without-archive`, which `status` names. An empty store is no answer, and an answer lasts a minute.
   `StoreGate` follows the archived directory to later keys. The search has no limit on what it reads, and crosses a lost certificate by the bases' links.
 - **Tests.** `PutBackTest`, `ArchivedLossTest.aPowerCutThatTakesTheStoreWaitsForItOrForAnOperator`; planted as `silent-store-is-an-all-clear`, `empty-store-is-an-all-clear` and `later-authority-is-not-followed`.
+- **A test that showed nothing.** `later-authority-is-not-followed` survived at first. The simulator puts back no keys, so that shard waited for want of votes. The test now also requires the store's verdict.
 - **Cost.** A power cut that also takes the store keeps the cluster down until the store or an operator is back. An object of unknown signers makes a node replay the archived directory, at most once a second while it searches.
 - **What went wrong, and what is left.** The first version required the store to have the newest base, which stopped a restart in the middle of a move. A model tester found that a node which served no shard refused the
   override, which only the simulator had run, and that members rebuilt from their first bundles passed for founders. Both are mended.

@@ -8,4 +8,4 @@
 - **Tests.** `ForgedObjectsTest`, `NamedHistoryTest.aRetiredAuthoritysRecordEmptiesNoShardAndNoDirectory`; planted as `retired-keys-hold-a-shard` and `unsigned-record-passes`.
 - **Cost.** The module `archive` now uses `directory`.
 - **What went wrong, and what is left.** Dropping every retired authority's record also dropped honest ones, as a model tester showed: after a rotation, old disks undid a recovery, and the next recovery did not name the last.
-  Such a record now counts if a base under keys in force holds it. `StoreForger` runs in scripted restarts only, and not yet in the seeds, or through purges and restores.
+  Such a record now counts if a base under keys in force holds it. `StoreForger` also runs in half of the seeds of `--archive`, `--erase` and `--recover`. A restore reports a forgery as damage, and must still end where it should.

@@ -103,6 +103,7 @@ class PutBackTest {
             Archiving.archive(s, archivist, 20);
             putBack.run();
             assertWaits(s, 0);
+            assertTrue(Archiving.members(s).stream().allMatch(node -> s.report(node).replicas().getLast().outdated()));
             s.endsDown();
         });
     }
