@@ -53,7 +53,7 @@ public final class NodeVouch extends AdminCommand {
     @Option(names = "--fingerprints", paramLabel = "FILE", description = "With --old-keys. " + Fingerprints.HELP)
     private @Nullable Path fingerprintsFile;
 
-    @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. It may be repeated.")
+    @Option(names = "--from", paramLabel = "N", description = "With --accept-loss: go on from this node's copies, even where another node's look better. If only some shards ask for it, it applies to those alone. It may be repeated.")
     private List<Integer> from = new ArrayList<>();
 
     @Option(names = "--gone", paramLabel = "N", description = "With --accept-loss: give your word that this node is stopped, and will never run from its data folder again. If it is only cut off, a shard may be served twice. It may be repeated.")

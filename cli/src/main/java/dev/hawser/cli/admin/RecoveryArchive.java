@@ -98,7 +98,7 @@ final class RecoveryArchive {
                 : new String(call(RecoveryArchiveOperations.ORDERS, new byte[0]), StandardCharsets.UTF_8);
     }
 
-    /** By shard, the last entry that a certificate of any history covers. */
+    /** By shard, the last entry that a certificate covers, and that no recovery has given up. */
     Map<Integer, Long> ends(List<Integer> shards) {
         return indexes(RecoveryArchiveOperations.ENDS, shards);
     }

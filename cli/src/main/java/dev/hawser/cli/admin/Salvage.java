@@ -67,7 +67,7 @@ final class Salvage {
     /**
      * Where a shard goes on.
      *
-     * @param archivedEntry the last that the archive has, of any history
+     * @param archivedEntry the last that a restore would keep
      * @param history null in a dry run
      */
     record Step(int shard, int node, long lastEntry, long archivedEntry, @Nullable String history) {
@@ -103,6 +103,8 @@ final class Salvage {
     private final Set<Integer> reordered = new TreeSet<>();
     private final List<RecoveryRecord> made = new ArrayList<>();
     private List<Integer> archivedNodes = List.of();
+    /** Whether {@code --from} answers a question about some shards, and so is not meant for the others. */
+    private boolean choiceWasAsked;
     private boolean warned;
     private boolean storeIsSilent;
     private Admin admin;
@@ -127,6 +129,7 @@ final class Salvage {
         List<Integer> nodes = status.reports().keySet().stream()
                 .filter(node -> directoryIsDue || loss.lost().contains(node)).toList();
         RosterCheck.requireThisRelease(status, nodes);
+        choiceWasAsked = !consent.from.isEmpty() && anyNeedsAChoice();
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
             var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
@@ -151,6 +154,22 @@ final class Salvage {
             }
         }
         return recoverAll();
+    }
+
+    private boolean anyNeedsAChoice() {
+        return status.allShards().stream().filter(shard -> loss.asksToRecover(status, shard)).map(ShardStatus::id)
+                .gather(Gatherers.windowFixed(SHARDS_AT_ONCE))
+                .flatMap(some -> new RecoveryCalls(admin).copies(holders(some), some).entrySet().stream())
+                .anyMatch(copies -> isRefusedUnchosen(copies.getKey(), copies.getValue()));
+    }
+
+    private boolean isRefusedUnchosen(int shard, Map<Integer, LogCopy> copies) {
+        try {
+            var _ = RecoveryPlan.of(status.topology(), status.eraTerm(), shard, copies, List.of());
+            return false;
+        } catch (RecoveryPlan.RefusedException refusal) {
+            return true;
+        }
     }
 
     private Roster requireEveryNode() throws IOException {
@@ -396,8 +415,11 @@ final class Salvage {
         List<RecoveryPlan> plans = new ArrayList<>();
         for (int shard : shards.stream().filter(this::isAgreed).toList()) {
             try {
-                RecoveryPlan plan = RecoveryPlan.of(status.topology(), status.eraTerm(), shard,
-                        copies.getOrDefault(shard, Map.of()), consent.from);
+                Map<Integer, LogCopy> own = copies.getOrDefault(shard, Map.of());
+                // The other copies of the directory have been brought to the chosen one already.
+                boolean isChosen = !choiceWasAsked || shard == Shards.DIRECTORY || isRefusedUnchosen(shard, own);
+                RecoveryPlan plan = RecoveryPlan.of(status.topology(), status.eraTerm(), shard, own,
+                        isChosen ? consent.from : List.of());
                 if (purges.getOrDefault(shard, _ -> false).test(plan.chosen())) {
                     left.put(shard, "its best copy is " + BEFORE_A_PURGE);
                 } else {

@@ -5,6 +5,7 @@ import static dev.hawser.cli.admin.Vaults.archiving;
 import static dev.hawser.cli.admin.Vaults.flush;
 import static dev.hawser.cli.admin.Vaults.restore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -103,6 +104,23 @@ class ArchivedLossTest {
                     cluster.ok("node vouch --accept-loss 1 2 --dry-run").out().contains("which only a restore keeps"));
             cluster.ok("node vouch --accept-loss 1 2");
             assertNull(cluster.running(1).engine().directory().unrevoked(key));
+        }
+    }
+
+    @Test
+    void aDryRunOffersNoRestoreOfWhatARecoveryGaveUp() throws Exception {
+        try (var cluster = archiving(dir, 1, Map.of())) {
+            archiveWithout(cluster, 3);
+            for (int event = 0; event < 20; event++) {
+                Vaults.append(cluster, 'x');
+            }
+            flush(cluster);
+            loseDisks(cluster, 1, 2);
+            cluster.start(1, 2, 3);
+            cluster.awaitSaying("node vouch --accept-loss 1 2`");
+            cluster.ok("node vouch --accept-loss 1 2");
+            String next = cluster.ok("node vouch --accept-loss --put-back --dry-run").out();
+            assertFalse(next.contains("which only a restore keeps"), next);
         }
     }
 

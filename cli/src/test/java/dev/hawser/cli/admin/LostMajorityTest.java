@@ -15,10 +15,19 @@ import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
+import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.node.operations.RecoveryOperations;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -189,6 +198,33 @@ class LostMajorityTest {
             assertTrue(cluster.ok(namingAll + " --gone " + silent[2]).err().contains("Recovered the directory"));
             cluster.ok("tenant create globex");
         }
+    }
+
+    /** Node 3 reports a history of its own for shard 0, and is behind on shard 1. */
+    @Test
+    void aChoiceThatOneShardAsksForCostsAnotherNothing() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 2, Map.of())) {
+            cluster.awaitAtRest();
+            cluster.misreport(3, RecoveryOperations.COPIES, reply -> new WireWriter()
+                    .list(WireReader.leading(reply, in -> in.list(3, LogCopy::read)).stream()
+                            .map(LostMajorityTest::forkedOrBehind).toList(), LogCopy::write)
+                    .toBytes());
+            String dryRun = "node vouch --accept-loss --put-back --dry-run";
+            cluster.refused(dryRun, "add `--from N`");
+            List<String> plans = cluster.ok(dryRun + " --from 3").out().lines().toList();
+            assertTrue(plans.stream().anyMatch(line -> line.matches(".*shard 0 .* on node 3.")), plans::toString);
+            assertTrue(plans.stream().anyMatch(line -> line.matches(".*shard 1 .* on node [12].")), plans::toString);
+        }
+    }
+
+    private static LogCopy forkedOrBehind(LogCopy copy) {
+        LogPosition first = new LogPosition(copy.last().term(), 1, Hash.ZERO);
+        RecoveryRecord history = copy.shard() != 0
+                ? copy.history()
+                : RecoveryRecord.NONE.fork(0, new RecoveryRecord.Fork(new Id128(1, 1), first), List.of(), List.of(3))
+                        .signed(Hash.ZERO, 0, SigningKey.generate(new SecureRandom()));
+        return new LogCopy(copy.shard(), history, history, copy.shard() == 1 ? first : copy.last(), 1,
+                copy.configuration(), copy.generation(), false);
     }
 
     /** As their supervisors would. */

@@ -4,6 +4,7 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.purge.LastPurge;
@@ -12,7 +13,10 @@ import dev.hawser.engine.Engine;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.ForkException;
@@ -53,7 +57,8 @@ public final class RecoveryArchiveOperations {
         operations.registerForAuthority(PURGES, (_, call) -> archive
                 .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(ENDS,
-                (_, call) -> archive.withCatalog(catalog -> ends(archive.gate(catalog), items(call, Shards::read))));
+                (_, call) -> archive
+                        .withCatalog(catalog -> archive.ends(archive.gate(catalog), items(call, Shards::read))));
     }
 
     private StoreGate gate(Catalog catalog) {
@@ -61,9 +66,23 @@ public final class RecoveryArchiveOperations {
                 engine.histories().health::failed);
     }
 
-    private static byte[] ends(StoreGate gate, List<Integer> shards) {
-        return indexes(shards,
-                shard -> gate.certificates(shard).findFirst().map(ArchiveCertificate::through).orElse(0L));
+    /** A restore follows the recoveries, so what those gave up does not count. */
+    private byte[] ends(StoreGate gate, List<Integer> shards) {
+        return indexes(shards, shard -> {
+            List<RecoveryRecord> recoveries = gate.recoveries(gate.catalog().recoveries(shard).stream());
+            return gate.certificates(shard).map(ArchiveCertificate::statement)
+                    .filter(each -> recoveries.isEmpty() || !isGivenUp(each, recoveries)).findFirst()
+                    .map(each -> each.end().index()).orElse(0L);
+        });
+    }
+
+    private boolean isGivenUp(ArchiveStatement certified, List<RecoveryRecord> recoveries) {
+        Base base = Fetch.unlessDamaged(() -> engine.histories().objects(certified.shard()).base(certified.base()),
+                _ -> {});
+        return base == null || recoveries.stream().anyMatch(recovery -> {
+            LogPosition kept = recovery.keptOf(base.history().id());
+            return recovery.replaces(base.history().id()) && (kept == null || base.end().index() > kept.index());
+        });
     }
 
     private byte[] laterOrders(Catalog catalog) {
