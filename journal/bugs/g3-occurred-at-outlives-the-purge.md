@@ -7,4 +7,6 @@
 - **Rejected.** Rounding to a day or a month, which still gives away most of a date of birth. Keeping the bounds in the heads, which a purge sweeps: nodes hold those on their disks, and one erasure would blur a whole tenant anyway.
 - **Test.** `TenantVolumesTest.noRowGivesAwayWhenAnEventOccurred`.
 - **Cost.** A feed by time can no longer skip archived events that occurred over a day before their append, as imported ones do. It reads them all. That was not timed.
-- **Left.** Volumes from level 4 keep their exact bounds, which the same test expects. A purge would have to write every index table anew, and delete the old ones.
+- **Left.** Volumes from level 4 keep their exact bounds, which the same test expects. A reader can still learn those, and merges carry them on.
+  A model tester of this fix also found the exact time in a node's own `index-*` files, until those are merged (`RemovedAnswersTest.noFileKeepsWhenAPurgedEventOccurred`, an expected failure).
+  Both need the purge to write the index anew, in the store and on the nodes. Blurring a node's own rows too would end all skipping by `occurred_at`, and would not clean old files.

@@ -26,13 +26,11 @@ import dev.hawser.node.keys.RelayGuard;
 import dev.hawser.node.operations.Operations;
 import dev.hawser.node.peers.PeerLinks;
 import dev.hawser.node.runtime.Alarms;
-import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -104,14 +102,14 @@ final class KeyRotation {
     }
 
     void register(Operations operations) {
-        SigningKey ofThisStart = newFingerprint();
+        writeFingerprint();
         operations.registerForAdmins(Fingerprint.CALL,
-                (_, call) -> new Reply.Result(Fingerprint.sign(ofThisStart, call.body(), new byte[0])));
+                (_, call) -> new Reply.Result(Fingerprint.sign(parts.ofFingerprint(), call.body(), new byte[0])));
         operations.registerForAdmins("next-keys", (_, call) -> {
             IssuedKey inUse = keys.current().issued();
             byte[] request = new KeyRequest(keys.next(), HttpsNames.of(inUse).isEmpty() ? null : inUse).encode();
             return new Reply.Result(
-                    call.body().length == 0 ? request : Fingerprint.sign(ofThisStart, call.body(), request));
+                    call.body().length == 0 ? request : Fingerprint.sign(parts.ofFingerprint(), call.body(), request));
         });
         operations.registerForAdmins(AdminClient.KEY_IN_USE,
                 (_, _) -> new Reply.Result(keys.current().issued().encode()));
@@ -130,15 +128,13 @@ final class KeyRotation {
         });
     }
 
-    private SigningKey newFingerprint() {
-        SigningKey key = SigningKey.generate(new SecureRandom());
-        String line = new Fingerprint(node, key.publicKey()).line();
+    private void writeFingerprint() {
+        String line = new Fingerprint(node, parts.ofFingerprint().publicKey()).line();
         try {
             PrivateFiles.replace(parts.config().bundle().fingerprint(), line + "\n");
         } catch (IOException e) {
             alarms.log("cannot write the bundle's `fingerprint` file, whose line would be: " + line);
         }
-        return key;
     }
 
     @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.

@@ -43,6 +43,7 @@ import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
@@ -60,6 +61,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +81,8 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** What exists before the engine does. */
     record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
-            RefusalCounts refusals, Latencies.OfNode latencies, LeaseClock clock, Consumer<Throwable> died) {}
+            RefusalCounts refusals, Latencies.OfNode latencies, LeaseClock clock, SigningKey ofFingerprint,
+            Consumer<Throwable> died) {}
 
     private final Deque<AutoCloseable> closers = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -104,15 +107,20 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** For tests of upgrades: the node acts as one of another build. */
     public static Node start(NodeConfig config, NodeThreads threads, Build build) throws IOException {
-        return new Node(config, threads, build, System::currentTimeMillis);
+        return new Node(config, threads, build, System::currentTimeMillis, SigningKey.generate(new SecureRandom()));
     }
 
     /** For tests of a suspended machine, whose wall clock gains on its monotonic one. */
     public static Node start(NodeConfig config, NodeThreads threads, LongSupplier wallMillis) throws IOException {
-        return new Node(config, threads, Build.CURRENT, wallMillis);
+        return new Node(config, threads, Build.CURRENT, wallMillis, SigningKey.generate(new SecureRandom()));
     }
 
-    private Node(NodeConfig config, NodeThreads threads, Build build, LongSupplier wallMillis)
+    /** For a process that restarts its node, which keeps its fingerprint. */
+    static Node start(NodeConfig config, NodeThreads threads, SigningKey ofFingerprint) throws IOException {
+        return new Node(config, threads, Build.CURRENT, System::currentTimeMillis, ofFingerprint);
+    }
+
+    private Node(NodeConfig config, NodeThreads threads, Build build, LongSupplier wallMillis, SigningKey ofFingerprint)
             throws IOException {
         Alarms alarms = new Alarms(config.node());
         try {
@@ -123,7 +131,7 @@ public final class Node implements NodeContext, AutoCloseable {
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),
-                    this::died);
+                    ofFingerprint, this::died);
             buffers = new ConnectionBuffers(Pools.forNode(config.memoryBytes(), OpenFiles.ofProcess().connections()),
                     parts.refusals());
             Store store = openStore(parts);

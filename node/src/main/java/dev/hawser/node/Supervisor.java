@@ -2,9 +2,11 @@ package dev.hawser.node;
 
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.storage.Store;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ public final class Supervisor implements AutoCloseable {
     private final NodeConfig config;
     private final NodeThreads threads;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final SigningKey ofFingerprint = SigningKey.generate(new SecureRandom());
     private volatile Node node;
     private long startedAt = System.nanoTime();
     private Duration pause = Duration.ZERO;
@@ -32,7 +35,7 @@ public final class Supervisor implements AutoCloseable {
     public Supervisor(NodeConfig config, NodeThreads threads) throws IOException {
         this.config = config;
         this.threads = threads;
-        node = Node.start(config, threads);
+        node = Node.start(config, threads, ofFingerprint);
         Thread.ofVirtual().name("hawser-supervisor").start(this::supervise);
     }
 
@@ -78,7 +81,7 @@ public final class Supervisor implements AutoCloseable {
         pause = Duration.ofNanos(Math.clamp(2 * pause.toNanos(), SECOND_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
         synchronized (this) {
             if (!stopped.isDone()) {
-                node = Node.start(config, threads);
+                node = Node.start(config, threads, ofFingerprint);
                 startedAt = System.nanoTime();
                 if (!(cause instanceof FallBack.RestartException)) {
                     node.alarms().raise("this node has restarted itself, after: " + cause);

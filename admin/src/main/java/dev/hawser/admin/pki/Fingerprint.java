@@ -11,8 +11,8 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.crypto.VerifyingKey;
 
 /**
- * Tells one running node from any other holder of its keys. It is the public half of a key that the node makes at each
- * start and never stores, and the operator reads it on the node's machine.
+ * Tells one running node from any other holder of its keys. It is the public half of a key that each of its processes
+ * makes and never stores, and the operator reads it on the node's machine.
  */
 public record Fingerprint(int node, VerifyingKey key) {
     /** Takes a challenge, and gives the signature alone. It changes nothing, and needs no quorum. */

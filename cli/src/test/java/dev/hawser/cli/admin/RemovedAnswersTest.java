@@ -32,6 +32,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +110,32 @@ class RemovedAnswersTest {
             cluster.ok("archive purge");
             assertEquals(List.of("stream empty gone"), erasures("acme"));
             assertTrue(cluster.ok("stream list acme").out().contains("empty"));
+        }
+    }
+
+    @Test
+    void noFileKeepsWhenAPurgedEventOccurred() throws Exception {
+        try (var started = new OperatedCluster(dir.resolve("cluster"), 1, 1, Map.of());
+                var connected = HawserClient.connect(Profile.load(started.profile))) {
+            cluster = started;
+            createTenant();
+            Instant born = Instant.parse("1984-03-07T05:43:21.987Z");
+            connected.append("acme", "user", List.of(gone("u1").withOccurredAt(born)));
+            cluster.ok("stream erase acme user --yes");
+            cluster.ok("archive purge");
+            cluster.stop(1);
+            List<String> forms = Stream.of(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN).map(order -> new String(
+                    ByteBuffer.allocate(Long.BYTES).order(order).putLong(born.toEpochMilli()).array(),
+                    StandardCharsets.ISO_8859_1)).toList();
+            Set<String> kinds = new HashSet<>();
+            try (Stream<Path> files = Files.walk(dir)) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (forms.stream().anyMatch(Files.readString(file, StandardCharsets.ISO_8859_1)::contains)) {
+                        kinds.add(file.getFileName().toString().replaceFirst("-.*", ""));
+                    }
+                }
+            }
+            KnownBug.shows("but was: <[index]>", () -> assertEquals(Set.of(), kinds));
         }
     }
 

@@ -21,7 +21,7 @@ public final class NodeFiles {
     public static void secure(NodeConfig config, Consumer<String> warn) throws IOException {
         Bundle bundle = config.bundle();
         List<Path> own = new ArrayList<>(List.of(config.file(), bundle.genesisFile(), bundle.firstBoot(),
-                bundle.started(), bundle.starts(),
+                bundle.started(), bundle.starts(), bundle.fingerprint(),
                 bundle.firstOrder(), bundle.seed(), bundle.archiveCredentials(), bundle.folder().resolve("node.log")));
         own.addAll(filesIn(bundle.keys()));
         own.addAll(filesIn(config.data()));

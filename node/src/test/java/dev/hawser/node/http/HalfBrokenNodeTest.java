@@ -120,6 +120,7 @@ class HalfBrokenNodeTest {
         NodeConfig config = configWith("memory", "4MiB");
         try (NodeThreads threads = NodeThreads.shared(1); Supervisor supervisor = new Supervisor(config, threads)) {
             Node broken = supervisor.node();
+            String fingerprint = Files.readString(config.bundle().fingerprint());
             Await.until("it leads", () -> leads(broken));
             List<Event> oldest = newEvents(1000);
             nodes.admin().append("acme", "s", oldest);
@@ -138,6 +139,7 @@ class HalfBrokenNodeTest {
             assertEquals(oldest.getFirst(), nodes.admin().atNode(first)
                     .read("acme", "s", ReadOptions.forward()).events().getFirst().event());
             assertTrue(supervisor.node().alarms().recent().toString().contains("index"));
+            assertEquals(fingerprint, Files.readString(config.bundle().fingerprint()));
         }
     }
 
