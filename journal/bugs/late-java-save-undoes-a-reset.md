@@ -7,3 +7,5 @@
 - **What failed.** The first fix sent the unsettled save again before the next one. A model tester of the fix reset the position in between, and that undid the reset.
 - **Tests.** `LostPlacesTest.aSaveThatArrivesLateDoesNotUndoAReset`, `theSaveAfterAnUnknownOneAndAResetIsStoredAsItIs`.
 - **Limit.** A save whose outcome is still unknown when the reset is made may land after it, as any unknown write may. An expected version prevents that.
+- **The same in TypeScript.** Its tries shared an id, but a caller's repeat drew a new one. The next save now goes first under each unsettled id, and then under its own, since a reply
+  does not say whether it was a duplicate. That costs one more request after an unknown save (`outcomes.test.js`, which failed before).

@@ -1,4 +1,5 @@
 import { count, guard, only, text } from './checks.js';
+import { HawserError, OutcomeUnknownError } from './errors.js';
 import { newId } from './ids.js';
 import type { Cluster } from './net/cluster.js';
 import { query, segment } from './paths.js';
@@ -34,15 +35,22 @@ interface Listed extends Omit<PositionStatus, 'allTenants' | 'lagCapped' | 'olde
   oldest_unread: string | null;
 }
 
+/** One client's views of a tenant share these. */
+const UNSETTLED = new WeakMap<Cluster, Map<string, Set<string>>>();
+
 /** A tenant's cursors that are saved under names. A group's place is one of them. */
 export class Positions {
   readonly #cluster: Cluster;
   readonly #path: string;
+  /** By position, the ids of the saves that may still be on their way. */
+  readonly #unsettled: Map<string, Set<string>>;
 
   /** @internal */
   constructor(cluster: Cluster, tenantPath: string) {
     this.#cluster = cluster;
     this.#path = `${tenantPath}/positions`;
+    this.#unsettled = UNSETTLED.get(cluster) ?? new Map<string, Set<string>>();
+    UNSETTLED.set(cluster, this.#unsettled);
   }
 
   async load(name: string): Promise<Position> {
@@ -56,7 +64,29 @@ export class Positions {
       cursor: text('the cursor', cursor),
       expected_version: guard(options, 'expectedVersion', count),
     });
-    return this.#cluster.json({ method: 'PUT', path: this.#of(name), body, id: newId(), repeat: 'after-hanging-up' });
+    const path = this.#of(name);
+    const send = (id: string) =>
+      this.#cluster.json<Position>({ method: 'PUT', path, body, id, repeat: 'after-hanging-up' });
+    if (options.expectedVersion !== undefined) return send(newId());
+    // No version fences a save that ended as unknown, so it could arrive after a reset. Using its id up prevents that.
+    let saved = false;
+    const failure = (error: unknown) =>
+      saved && !(error instanceof OutcomeUnknownError) ? new OutcomeUnknownError(error) : error;
+    for (const id of this.#unsettled.get(path) ?? []) {
+      try {
+        await send(id);
+        saved = true;
+      } catch (error) {
+        if (!(error instanceof HawserError && error.code === 'id_conflict')) throw failure(error);
+      }
+      this.#unsettled.get(path)?.delete(id);
+    }
+    if (this.#unsettled.get(path)?.size === 0) this.#unsettled.delete(path);
+    const id = newId();
+    return send(id).catch((error: unknown) => {
+      if (error instanceof OutcomeUnknownError) this.#unsettled.set(path, new Set(this.#unsettled.get(path)).add(id));
+      throw failure(error);
+    });
   }
 
   /** Moves a position anywhere. Its group's workers go on from there. */

@@ -188,6 +188,18 @@ test("a save's first try, arriving after a reset, does not undo it", async (t) =
   const reset = await real.positions.reset('p', { start: 'beginning' });
   assert.equal(await passOn(late), 200);
   assert.deepEqual(await real.positions.load('p'), reset);
+
+  // Nor does that of a call which ended as unknown, once its caller has saved the same cursor or a later one.
+  await real.append('s', { id: 'b', data: 2 });
+  for (const next of [cursor, (await real.feed().page()).cursor]) {
+    const steps = [(call) => (late = call).response.destroy(), refuses(503, 'disk_full'), passOn];
+    const { client } = await scripted(t, steps, { key });
+    await assert.rejects(client.tenant('t').positions.save('p', cursor), OutcomeUnknownError);
+    assert.equal((await client.tenant('t').positions.save('p', next)).cursor, next);
+    const again = await real.positions.reset('p', { start: 'beginning' });
+    await passOn(late);
+    assert.deepEqual(await real.positions.load('p'), again);
+  }
 });
 
 const problem = (status, code) => ({ status, code, detail: code });
