@@ -287,6 +287,23 @@ class TrimTest {
         }
     }
 
+    /** Each base opens the last reserve to all that is queued before it, and compaction is given a little of that at a time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000, 3000, 4000})
+    void basesThatKeepComingLeaveCompactionItsRoom(int queuedBytes) throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        IntStream.range(0, 400).forEach(_ -> append(s, 0));
+        s.tick(3);
+        s.disk.delete("reserve");
+        s.disk.setCapacity(s.disk.usedBytes());
+        for (int tick = 0; tick < 30; tick++) {
+            s.store.addDirectoryRecord(new byte[queuedBytes]);
+            trim(s, 0, 300 + tick);
+            s.tick(1);
+        }
+        assertEquals(0, s.store.backlogBytes());
+    }
+
     /** A node that is no member of the directory has no entries of it, whose samples would stay alive. */
     @Test
     void largeRemainsWithAQuietShardsEndAreNotWrittenAgainAndAgain() throws IOException {

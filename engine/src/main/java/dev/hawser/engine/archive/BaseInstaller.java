@@ -39,7 +39,6 @@ final class BaseInstaller {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Each base takes room, so on a full disk the next waits this long for the last to be written. */
     private static final int STUCK_SECONDS = 10;
-    private static final int FEW_BASES = 3;
 
     private final ShardSet set;
     private final Loop loop;
@@ -55,7 +54,6 @@ final class BaseInstaller {
     /** The replicas that wait for a majority to confirm a base. */
     private final Set<HostedShard> confirming = new HashSet<>();
     private final Map<Integer, Long> retryAt = new HashMap<>();
-    private final Map<Integer, Integer> basesOnReserve = new HashMap<>();
     /** Whether copies of heads may have been left behind, as by the last process. */
     private boolean sweepDue = true;
     /** Not null while a sweep waits or runs, since it would delete the heads of a base that is on its way. */
@@ -163,18 +161,8 @@ final class BaseInstaller {
             if (read != null) {
                 readBack.onRead(shard, read);
             }
-            spareTheReserve(shard);
             rebase(new StoredBase(Objects.requireNonNull(certificate), base, trimmed));
             return true;
-        }
-    }
-
-    /** Compaction needs the same reserve. So once a few bases have freed nothing, more certificates gather before the next. */
-    private void spareTheReserve(HostedShard shard) {
-        if (loop.store.health() == Store.Health.OK || loop.store.spareBytes() > 0) {
-            basesOnReserve.remove(shard.id);
-        } else if (basesOnReserve.merge(shard.id, 1, Integer::sum) >= FEW_BASES) {
-            retryAt.put(shard.id, loop.now() + TimeUnit.SECONDS.toNanos(STUCK_SECONDS));
         }
     }
 

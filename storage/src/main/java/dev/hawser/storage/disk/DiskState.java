@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether the disk can take writes, and how much room is left on one that is full. */
 public final class DiskState {
+    /** A file ends inside a block, and the log may begin a segment meanwhile. */
+    private static final long CLAIMED_BLOCKS = 2;
+
     private record Failure(String cause, boolean endsWhenReopened) {}
 
     private final Disk disk;
@@ -21,6 +24,8 @@ public final class DiskState {
     private volatile boolean shortOfSpace;
     private volatile boolean roomWanted;
     private volatile long spareBytes;
+    private volatile long claimedBytes;
+    private volatile boolean hasBallast = true;
     private long writtenSinceCheck;
 
     public DiskState(Disk disk, long reserveBytes, Runnable onChange) {
@@ -99,6 +104,20 @@ public final class DiskState {
         roomWanted = true;
     }
 
+    /** Keeps the log out of the room for a file that will give more back, until this is called with 0. */
+    public void claim(long bytes) {
+        claimedBytes = bytes == 0 ? 0 : bytes + CLAIMED_BLOCKS * disk.blockBytes();
+    }
+
+    /** Whether the room that is claimed is not free yet, but ballast will be given up for it. */
+    public boolean awaitsClaim() throws IOException {
+        boolean awaits = shortOfSpace && hasBallast && disk.freeBytes() < claimedBytes;
+        if (awaits) {
+            wantRoom();
+        }
+        return awaits;
+    }
+
     public void openArchiveBallast(boolean open) {
         archiveBallastIsOpen = open;
     }
@@ -117,6 +136,8 @@ public final class DiskState {
             archiveBallast.releaseSlice();
         }
         roomWanted = false;
+        hasBallast = ballast.heldBytes() > ballast.wholeBytes() / 2 || lastBallast.heldBytes() > 0
+                || archiveBallast.heldBytes() > 0;
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
         spareBytes = free - lastBallast.releasedBytes() + ballast.heldBytes() - ballast.wholeBytes() / 2;
@@ -136,9 +157,10 @@ public final class DiskState {
         }
     }
 
-    /** What the last ballast has given up is still not for other writes. */
-    public void spareLastReserve(long bytes) throws IOException {
-        if (shortOfSpace && lastBallast.releasedBytes() > 0 && disk.freeBytes() - bytes < lastBallast.releasedBytes()) {
+    /** No write may take the room that is claimed. What the last ballast has given up is only for those that free room. */
+    public void spareRoom(long bytes, boolean freesRoom) throws IOException {
+        long kept = !shortOfSpace ? 0 : Math.max(claimedBytes, freesRoom ? 0 : lastBallast.releasedBytes());
+        if (kept > 0 && disk.freeBytes() - bytes < kept) {
             throw new Disk.FullException("the room that is left is kept for freeing more");
         }
     }

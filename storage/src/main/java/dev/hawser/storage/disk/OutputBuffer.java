@@ -22,6 +22,10 @@ public final class OutputBuffer {
         return offset + buffer.position();
     }
 
+    public int bufferedBytes() {
+        return buffer.position();
+    }
+
     public void put(ByteBuffer bytes) throws IOException {
         for (int at = bytes.position(); at < bytes.limit();) {
             if (!buffer.hasRemaining()) {

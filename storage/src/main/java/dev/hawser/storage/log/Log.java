@@ -158,9 +158,7 @@ public final class Log {
     private void write() throws IOException {
         Group group = queue.next();
         if (group != null) {
-            if (!freesRoom()) {
-                state.spareLastReserve(group.end() - group.start());
-            }
+            state.spareRoom(group.end() - group.start(), freesRoom());
             files.durableMark.declareFormat(files.identity);
             segments.write(group, buffer.slices(group.start(), group.end()));
             written = group;

@@ -43,6 +43,11 @@ public final class SegmentCompactor {
         return records.position();
     }
 
+    /** What {@link #finish} has yet to write. */
+    public long unwrittenBytes() {
+        return (long) FileHeader.BYTES + records.bufferedBytes() + table.position();
+    }
+
     /** Syncing as it goes keeps a burst of dirty pages from delaying the log's own syncs. Each sync delays them too. */
     public void syncBurst() throws IOException {
         if (bytes() - syncedBytes >= BURST_BYTES) {

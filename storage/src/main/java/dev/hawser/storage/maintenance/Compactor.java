@@ -220,6 +220,7 @@ public final class Compactor {
         Job abandoned = job;
         job = null;
         waitingForSync = false;
+        state.claim(0);
         if (abandoned != null) {
             abandoned.segmentCompactor.abandon();
         }
@@ -271,10 +272,11 @@ public final class Compactor {
             if (!waitingForSync) {
                 return copySome();
             }
-            if (log.synced() < judgedAt) {
+            if (log.synced() < judgedAt || state.awaitsClaim()) {
                 return false;
             }
             segmentCompactor.finish();
+            state.claim(0);
             long base = segments.getFirst().base();
             mender.rewritten(base, end);
             holes.between(end, Long.MAX_VALUE).forEach(mender::found);
@@ -315,15 +317,15 @@ public final class Compactor {
         }
 
         private boolean copySome() throws IOException {
-            if (!state.hasRoomFor(0) && segmentCompactor.bytes() > settings.groupBytes()) {
-                throw new Disk.FullException("no room to pack a segment");
-            }
+            requireRoom(0);
             if (readSome()) {
                 segmentCompactor.syncBurst();
             } else if (holes.isEmpty() || holesAreFilled()) {
                 // Its block may go on in the next segment.
                 keepSeal();
+                requireRoom(segmentCompactor.unwrittenBytes() + 2 * (log.tail() - log.synced()));
                 waitingForSync = true;
+                state.claim(segmentCompactor.unwrittenBytes());
                 judgedAt = log.flushToFreeRoom();
             } else {
                 // A hole is evidence that a rebuild needs, until nothing that it held is missed.
@@ -332,6 +334,13 @@ public final class Compactor {
                 close();
             }
             return true;
+        }
+
+        /** A job that keeps much must leave the log its room, and let one that keeps little go first. */
+        private void requireRoom(long bytes) throws IOException {
+            if (segmentCompactor.bytes() > settings.groupBytes() && !state.hasRoomFor(bytes)) {
+                throw new Disk.FullException("no room to pack a segment");
+            }
         }
 
         /** Entries in the next segments may need a seal that is lost in this one. */
