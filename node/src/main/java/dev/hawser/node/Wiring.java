@@ -240,6 +240,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public void offloadUrgentArchive(Runnable task) {
+        parts.threads().urgentArchiveWork().execute(task);
+    }
+
+    @Override
     public void sleep(long nanos) {
         LockSupport.parkNanos(nanos);
     }

@@ -9,6 +9,7 @@ import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.flow.ArchivePace;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.RequestRefusedException;
@@ -38,11 +39,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each shard that this node leads round one cycle: cut a volume, gather a majority's seals on its base, commit
- * the certificate, and publish that. Nothing here delays a commit, and any step can be lost and done again. On the loop.
+ * the certificate, and publish that. Only a backlog delays appends, and any step can be lost and done again. On the loop.
  */
 public final class Archiver {
     private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -65,6 +67,11 @@ public final class Archiver {
     private static final int MOST_PROPOSALS = 16;
     /** What an entry counts for in the lag until it has been measured: about that of one small event. */
     private static final long UNMEASURED_BYTES = 256;
+    /** A backlog may grow by this part of the log that a node keeps. It grows as much again, and a node holds those of several leaders. */
+    private static final int SLACK_PARTS = 16;
+    private static final int LEAST_SLACK_VOLUMES = 4;
+    private static final String BEHIND = "archiving cannot keep up, so this node slows appends to its pace;"
+            + " give it more cores or a quicker store";
 
     /** What a flush waits for. */
     public enum Depth {
@@ -200,12 +207,34 @@ public final class Archiver {
         leading.forEach(this::pursueProposal);
         leading.forEach(shard -> lookOn(shard, backlog(shard)));
         scrubber.eachSecond(leading);
+        paceAppends(leading);
         proposals = (int) led.values().stream().filter(backlog -> backlog.proposal != null).count();
         // Those that are still in line keep their places, so that no busy shard can starve another.
         if (turns.isEmpty()) {
             leading.forEach(shard -> turns.add(shard.id));
         }
         proceed();
+    }
+
+    private void paceAppends(List<HostedShard> leading) {
+        long leastSlack = Math.max(LEAST_SLACK_VOLUMES * volumeBytes(), loop.settings.queueBytes());
+        ArchivePace pace = shards.fairQueue.archivePace;
+        pace.review(dueBytes(leading.stream()), dueBytes(leading.stream().filter(shard -> backlog(shard).isStuck())),
+                Math.max(leastSlack, trimming.keptBytes() / SLACK_PARTS), shards.histories.health.hasOutage(),
+                loop.now());
+        if (pace.holdsBack(loop.now())) {
+            if (!loop.alarms().contains(BEHIND)) {
+                loop.alarm(BEHIND);
+            }
+        } else {
+            loop.mended(BEHIND);
+        }
+    }
+
+    /** A shard that keeps up has one volume under way, and one that fills. */
+    private long dueBytes(Stream<HostedShard> leading) {
+        return leading.mapToLong(shard -> Math.max(0,
+                backlog(shard).look.size().bytes() - (trimming.isOverdue(shard.id) ? 0 : 2 * volumeBytes()))).sum();
     }
 
     private void takeTurn(int shard) {
@@ -229,6 +258,7 @@ public final class Archiver {
     private void work(HostedShard shard, Unarchived backlog, ShardObjects objects) {
         ArchiveCertificate newest = shard.replica.log().archived();
         if (backlog.proposal != null && !backlog.proposal.base.previous().equals(baseOf(newest))) {
+            shards.fairQueue.archivePace.archived(backlog.proposal.weight, loop.now());
             backlog.proposal = null;
             backlog.abandoned = 0;
             backlog.nameIsSpoilt = false;
@@ -303,7 +333,7 @@ public final class Archiver {
         }, base -> {
             proposals++;
             trimming.onCut(shard.id);
-            backlog.proposal = new Unarchived.Proposal(base, loop.now());
+            backlog.proposal = new Unarchived.Proposal(base, cutter.weight(), loop.now());
             pursueProposal(shard);
         });
     }
@@ -311,6 +341,7 @@ public final class Archiver {
     private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
         lanes.cuts.<T>run(shard.id, urgency(shard, backlog), lostObjects.<T>watching(shard.id, job, () -> 0),
                 () -> isCurrent(shard, backlog), result -> {
+                    backlog.isFailing = result == null;
                     if (result == null) {
                         backlog.retryAt = loop.now() + RETRY_NANOS;
                     } else {

@@ -14,6 +14,7 @@ import dev.hawser.wire.MalformedException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final double LEAST_SHARE = 0.1;
     private static final int SLICES_A_SPARE_CORE = 10;
-    /** A busy loop starts one only every 20 ms or so. The archive's threads give way to it, so they can be long. */
+    /** A busy loop starts one only every 20 ms or so. */
     private static final int SLICES_WHEN_BEHIND = 5;
     private static final long LEAST_REST_NANOS = 250_000_000;
     private static final long MOST_REST_NANOS = 4_000_000_000L;
@@ -130,7 +131,10 @@ final class Lane {
                 share = Math.max(LEAST_SHARE, loop.budget.spareCores());
                 long deposit = Budget.SLICE_NANOS * (urgency == Urgency.ARCHIVE ? SLICES_WHEN_BEHIND : 1);
                 double sliceNanos = Math.max((double) deposit, Budget.SLICE_NANOS * SLICES_A_SPARE_CORE * share);
-                loop.platform.offloadArchive(() -> {
+                Executor threads = urgency == Urgency.ARCHIVE
+                        ? loop.platform::offloadUrgentArchive
+                        : loop.platform::offloadArchive;
+                threads.execute(() -> {
                     long began = loop.platform.cpuNanos();
                     Runnable outcome = attempt(sliceNanos);
                     long nanos = loop.platform.cpuNanos() - began;

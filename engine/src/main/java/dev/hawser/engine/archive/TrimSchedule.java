@@ -49,6 +49,7 @@ final class TrimSchedule {
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
     private long deletions;
+    private volatile long keptBytes = Long.MAX_VALUE;
 
     TrimSchedule(ShardSet set, Proofs proofs, Publisher publisher, LostObjects lostObjects, Scrubber scrubber,
             Lanes lanes) {
@@ -73,6 +74,11 @@ final class TrimSchedule {
     private long trimmable(HostedShard shard) {
         ArchiveCertificate newest = readBack.newest(shard);
         return newest == null ? 0 : newest.through();
+    }
+
+    /** How much log this node keeps, as last worked out. */
+    long keptBytes() {
+        return keptBytes;
     }
 
     /** Whether a leader should cut a volume now, whatever its size, to give disk space back. */
@@ -141,6 +147,7 @@ final class TrimSchedule {
         Map<Asked, Retention.Verdict> verdicts = new LinkedHashMap<>();
         try {
             Retention retention = Retention.of(loop, set.histories.headsBudget);
+            keptBytes = retention.bytes();
             for (Asked each : asked) {
                 try {
                     verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified));

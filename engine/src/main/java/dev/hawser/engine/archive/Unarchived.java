@@ -25,13 +25,15 @@ final class Unarchived {
     /** A base that is in the store, and the seals so far on its statement. */
     static final class Proposal {
         final Base base;
+        final long weight;
         final long madeAt;
         final Map<Integer, Seal> seals = new TreeMap<>();
         @Nullable
         ArchiveStatement statement;
 
-        Proposal(Base base, long madeAt) {
+        Proposal(Base base, long weight, long madeAt) {
             this.base = base;
+            this.weight = weight;
             this.madeAt = madeAt;
         }
     }
@@ -81,11 +83,18 @@ final class Unarchived {
     boolean nameIsSpoilt;
     final long ledSince;
     long retryAt;
+    /** Whether its last job failed. */
+    boolean isFailing;
     /** How many proposals in a row have found no majority. */
     int abandoned;
     /** When this leader first saw that a volume will be needed; null while none will. */
     @Nullable
     Long waitingSince;
+
+    /** Whether something other than a lack of time keeps it from being archived. */
+    boolean isStuck() {
+        return isFailing || abandoned > 0;
+    }
 
     /** The least end of a volume that a flush insists on, or 0. */
     long wantedEnd() {

@@ -81,6 +81,11 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         return null;
     }
 
+    /** Of the entries that it has read. */
+    long weight() {
+        return volume == null ? 0 : volume.weight();
+    }
+
     private @Nullable Base build(BaseBuilder building) {
         try {
             Base base = building.step();

@@ -91,6 +91,7 @@ public final class FairQueue {
         }
     }
 
+    public final ArchivePace archivePace;
     private final long windowBytes;
     private final long leastTenantBytes;
     private final LongSupplier clock;
@@ -125,6 +126,7 @@ public final class FairQueue {
         this.roundTrips = roundTrips;
         this.later = later;
         sharedUntil = clock.getAsLong();
+        archivePace = new ArchivePace(clock.getAsLong());
         // Even the quickest proposal may wait for a pause between flushes, which is not queueing.
         toleranceNanos = 2_000_000 + 2_000 * settings.flushWaitMicros();
     }
@@ -173,7 +175,7 @@ public final class FairQueue {
     }
 
     private boolean nodeHasRoom() {
-        return proposedBytes < windowBytes && storeHasRoom.getAsBoolean();
+        return proposedBytes < windowBytes && storeHasRoom.getAsBoolean() && archivePace.allows(clock.getAsLong());
     }
 
     /** A shard that has stalled may hold no more than is free, which leaves room for the others. */
@@ -263,6 +265,7 @@ public final class FairQueue {
         lane.movedAt = lane.proposedBytes == 0 ? clock.getAsLong() : lane.movedAt;
         lane.proposedBytes += bytes;
         proposedBytes += bytes;
+        archivePace.proposed(bytes, clock.getAsLong());
         return account;
     }
 

@@ -70,6 +70,11 @@ public interface Platform {
     /** Runs the node's own work on the archive, on threads that may wait for the store, one for each task. */
     void offloadArchive(Runnable task);
 
+    /** The same for work that must keep pace with appends. Its threads give way to nothing. */
+    default void offloadUrgentArchive(Runnable task) {
+        offloadArchive(task);
+    }
+
     /** Makes a task of {@link #offloadArchive(Runnable)} wait. */
     void sleep(long nanos);
 

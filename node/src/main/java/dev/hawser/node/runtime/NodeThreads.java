@@ -47,6 +47,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService bulk;
     private final FairExecutor bulkInTurns;
     private final ExecutorService archiveWork;
+    private final ExecutorService urgentArchiveWork = pool("hawser-archive-urgent", ARCHIVE_WORKERS);
     private final ExecutorService archiveReads = pool("hawser-archive-read", ARCHIVE_READERS);
     private final FairExecutor archiveReadsInTurns = new FairExecutor(archiveReads, ARCHIVE_READERS);
     private final ExecutorService keys = pool("hawser-keys", 1);
@@ -150,6 +151,11 @@ public final class NodeThreads implements AutoCloseable {
         return archiveWork;
     }
 
+    /** The same at the node's own priority. A thread that has given way cannot take that back, and gives way to other programs too. */
+    public Executor urgentArchiveWork() {
+        return urgentArchiveWork;
+    }
+
     /** Payers take turns. Returns false, and drops the read, if this one has too many waiting. */
     public boolean offerArchiveRead(Payer payer, Runnable read) {
         return archiveReadsInTurns.offer(payer, read, ARCHIVE_READS_EACH);
@@ -179,7 +185,7 @@ public final class NodeThreads implements AutoCloseable {
     public void close() {
         closed = true;
         // A store that hangs must not keep the node from stopping.
-        Stream.of(archiveWork, archiveReads).forEach(ExecutorService::shutdownNow);
+        Stream.of(archiveWork, urgentArchiveWork, archiveReads).forEach(ExecutorService::shutdownNow);
         Stream.of(logWriters, housekeeping, reads, lookups, bulk, keys).forEach(ExecutorService::close);
         Stream.of(engines, network, links, heartbeats).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()

@@ -1,0 +1,82 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Appends are slowed for an archive that works and cannot keep up, and for no other. */
+class ArchivePaceTest {
+    private static final int EVENT_BYTES = 40_000;
+    private static final long PERIOD = 20 * MILLI;
+
+    private static void play(BiConsumer<Stage, Machine> script) {
+        Stage.play(1, Archiving.THREE_OF_SIX, s -> {
+            Archiving.keepNothing(s);
+            new Archivist(s.world, s.operator).setArchive();
+            s.recover();
+            Archiving.trimAll(s, 1);
+            script.accept(s, s.leader(members(s)));
+            s.world.archive.heal();
+        });
+    }
+
+    @Test
+    void aSlowStoreSlowsAppendsWithAnAlarmUntilItHasCaughtUp() {
+        play((s, leader) -> {
+            s.world.archive.set(Fault.SLOW, 0.1);
+            append(s, leader, 10 * SECOND);
+            long taken = append(s, leader, 4 * SECOND);
+            assertTrue(taken < 4 * SECOND / PERIOD / 3, taken + " appends");
+            assertTrue(hasAlarm(s, leader));
+            s.world.archive.heal();
+            s.within(60 * SECOND, "the alarm ends", () -> !hasAlarm(s, leader));
+        });
+    }
+
+    @Test
+    void anOutageAndItsBacklogSlowNothing() {
+        play((s, leader) -> {
+            s.world.archive.set(Fault.DOWN, 1);
+            append(s, leader, 6 * SECOND);
+            s.world.archive.heal();
+            append(s, leader, 3 * SECOND);
+            assertFalse(hasAlarm(s, leader));
+        });
+    }
+
+    @Test
+    void aShardThatNoMemberCertifiesIsSoonSlowedNoMore() {
+        play((s, leader) -> {
+            s.dam((_, _, message) -> message instanceof Message.CertifySeal);
+            append(s, leader, 6 * SECOND);
+            s.run(15 * SECOND);
+            assertTrue(append(s, leader, 2 * SECOND) > 2 * SECOND / PERIOD * 3 / 4);
+        });
+    }
+
+    /** Offers 2 MB a second, one append at a time, and returns how many were made. */
+    private static long append(Stage s, Machine leader, long nanos) {
+        long count = 0;
+        for (long end = s.world.scheduler.now() + nanos; s.world.scheduler.now() < end; count++) {
+            assertInstanceOf(Reply.Appended.class, s.ask(leader, s.newAppend(Request.Append.ANY_VERSION, EVENT_BYTES)));
+            s.run(PERIOD);
+        }
+        return count;
+    }
+
+    private static boolean hasAlarm(Stage s, Machine node) {
+        return s.report(node).alarms().stream().anyMatch(alarm -> alarm.contains("archiving cannot keep up"));
+    }
+}
