@@ -292,7 +292,10 @@ class TrimTest {
     @ValueSource(ints = {1000, 2000, 3000, 4000})
     void basesThatKeepComingLeaveCompactionItsRoom(int queuedBytes) throws IOException {
         SteppedStore s = new SteppedStore(1);
-        IntStream.range(0, 400).forEach(_ -> append(s, 0));
+        for (int i = 0; i < 400; i++) {
+            append(s, 0);
+            s.store.addDirectoryRecord(new byte[20]);
+        }
         s.tick(3);
         s.disk.delete("reserve");
         s.disk.setCapacity(s.disk.usedBytes());
