@@ -1,6 +1,8 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
@@ -33,12 +35,20 @@ final class OnlyProvenEntries extends Check {
         repaired(boot, batch);
     }
 
+    /** A member makes the directory's lost log again under its own seals. Any node takes those of the terms that it led. */
+    private boolean isSealedAgainByItsLeader(History.Fact known, SealedBatch batch) {
+        return batch.shard() == Shards.DIRECTORY && batch.end().index() <= history.keptAtLoss(Shards.DIRECTORY)
+                && known.seal.signer().equals(batch.seal().signer())
+                && new Proofs(history.directory()).verifies(batch.seal(), batch.last().hash());
+    }
+
     @Override
     public void repaired(Boot boot, SealedBatch batch) {
         History.Fact known = history.fact(batch.last().hash());
-        require(known == null || isPutBack(boot, batch) || (known.seal.signer().equals(batch.seal().signer())
-                && Arrays.equals(known.seal.signature(), batch.seal().signature())
-                && known.seal.path().equals(batch.seal().path())),
+        require(known == null || isPutBack(boot, batch) || isSealedAgainByItsLeader(known, batch)
+                || (known.seal.signer().equals(batch.seal().signer())
+                        && Arrays.equals(known.seal.signature(), batch.seal().signature())
+                        && known.seal.path().equals(batch.seal().path())),
                 () -> boot + " stores " + known + " under a seal that its leader never made");
     }
 }
