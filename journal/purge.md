@@ -45,9 +45,9 @@ Volumes that a recovery or a restore gave up may be someone's only copy, and an 
 
 - The first try let a stub decode wherever an entry does, so members could have certified a volume that withheld events. Now only the archive's and the exports' readers take one.
 - A purge that was paused, and overtaken by another, wrote its older edition after the other had finished. That brought back events which had been called gone. A test that runs a second purge before each write of the first found it.
-  A purge now looks for a later one before each upload and at its end, and fails. The next purge deletes such an edition. The moment between the look and the upload remains, so run one purge at a time.
+  A look for a later purge before each upload left a gap, which [claims](purge-records.md) have closed.
 - Editions were first found one after another. By calculation, a stream in a hundred purged volumes would have run out of time on a store that takes 30 ms. They are now listed and fetched together.
-- A purge skipped whatever an earlier one had covered, and so missed an original that had been put back from a backup. Its mark now names what it replaced.
+- A purge skipped whatever an earlier one had covered, and so missed an original that had been put back from a backup. Its manifest now names the editions that stand.
 - SeaweedFS goes on listing a key that has only a delete marker, so those are deleted too.
 
 ## What it costs

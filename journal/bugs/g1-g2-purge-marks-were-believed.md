@@ -7,11 +7,11 @@ A longer copy from before a purge was recovered, and a restore could end before 
 
 **Cause.** Four readers each compared the index in an unsigned name. The command marked `gone` before the nodes had dropped their caches.
 
-**Fix.** `LastPurge` takes a mark only for a certified swept base that no restore gave up, and judges a log by its recoveries' records. A member confirms a `gone` mark against its own log.
-That mark is written last, and only if every node answered.
+**Fix.** At first a mark counted if it named a certified swept base. Anyone could still forge that one, and so stop the repair of a volume that only the nodes had. Progress is now [a committed record](../purge-records.md).
+`LastPurge` judges a log by its recoveries' records.
 
-**Tests.** `GoneTest.aForgedMarkStopsNoRecoveryAndATrueOneStopsThatOfALongerCopy`, `ShardPurgeTest.theMarksOfALongerHistoryNeitherStopItNorCallAnythingGone`, `ArchivePurgeTest.aNodeThatIsAwayIsNamedAndBringsNothingBack`.
+**Tests.** `PurgeRecordsTest`, `GoneTest.aForgedMarkStopsNoRecoveryAndATrueOneStopsThatOfALongerCopy`, `ArchivePurgeTest.aNodeThatIsAwayIsNamedAndBringsNothingBack`. Planted as `mark-begins-a-purge` and `anyone-records-a-purge`.
 
 **Cost.** After a purge that a node missed, `gone` takes another purge. A restore lists one more folder for each shard.
 
-**Still open.** A forged mark that names the true swept base is believed (`ShardPurgeTest.aForgedMarkOfTheTrueBaseCallsNothingGone`). That needs [committed records](../purge-records.md).
+**What is left.** A mark still counts for a base that an earlier release swept, since its purges left nothing else.

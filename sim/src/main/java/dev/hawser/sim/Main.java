@@ -55,7 +55,7 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--recover", description = "Lose a majority of the disks or put all back, several times. Lost disks return, and clocks are wrong.")
     private boolean recover;
 
-    @Option(names = "--erase", description = "Erase, expire, hold, delete and purge under faults, with wrong clocks and lying leaders. Then restore.")
+    @Option(names = "--erase", description = "Erase, expire, hold, delete and purge under faults, with wrong clocks and lying leaders. Then restore. With --recover: erase and purge between its disasters.")
     private boolean erase;
 
     private final Liar.Tally lies = new Liar.Tally();
@@ -104,7 +104,9 @@ public final class Main implements Callable<Integer> {
             return Simulation.runWithArchive(seed, tracer);
         }
         if (erase) {
-            return Simulation.runWithRemovals(seed, tracer);
+            return recover
+                    ? Simulation.runWithRecoveriesAndPurges(seed, tracer)
+                    : Simulation.runWithRemovals(seed, tracer);
         }
         if (recover) {
             return Simulation.runWithRecoveries(seed, tracer);

@@ -249,6 +249,15 @@ public final class Simulation {
 
     /** The cluster loses a majority of its disks, or is put back, several times over. */
     public static Result runWithRecoveries(long seed, @Nullable Consumer<String> tracer) {
+        return runDisasters(seed, tracer, Disasters::run);
+    }
+
+    /** The same, with erasures, and purges that drop each lost history. */
+    public static Result runWithRecoveriesAndPurges(long seed, @Nullable Consumer<String> tracer) {
+        return runDisasters(seed, tracer, Disasters::runWithPurges);
+    }
+
+    private static Result runDisasters(long seed, @Nullable Consumer<String> tracer, Consumer<Disasters> script) {
         Dice dice = new Dice(seed);
         int replicas = dice.among(3, 5);
         World world = new World(dice, Shape.plain(replicas + dice.among(0, 3), replicas, dice.among(1, 1, 2)), tracer);
@@ -256,7 +265,7 @@ public final class Simulation {
             Operator operator = new Operator(world);
             Archivist archivist = new Archivist(world, operator);
             startWithArchive(world, operator, archivist);
-            new Disasters(world, operator, archivist).run();
+            script.accept(new Disasters(world, operator, archivist));
         });
     }
 

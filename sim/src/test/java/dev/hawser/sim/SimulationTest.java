@@ -96,6 +96,12 @@ class SimulationTest {
         assertNotEquals(0, gone);
     }
 
+    @Test
+    void whatIsGoneIsInNoLostHistory() {
+        assertNotEquals(0, timesReached(Landmark.GONE, "--erase --recover",
+                seed -> Simulation.runWithRecoveriesAndPurges(seed, null)));
+    }
+
     /** Runs the first dozen seeds of a mode, which must pass. */
     private static long timesReached(Landmark landmark, String mode, LongFunction<Simulation.Result> run) {
         return LongStream.rangeClosed(1, 12).parallel().mapToObj(run).mapToLong(result -> {

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore.Item;
+import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
 import java.io.BufferedReader;
@@ -87,6 +88,34 @@ class S3RepliesTest {
 
     private static Kind failure(Executable call) {
         return assertThrows(StoreException.class, call).kind();
+    }
+
+    @Test
+    void aServerThatHasNoVersionsIsListedPlainly() {
+        script.addAll(List.of(error(501, "NotImplemented"),
+                page(false, "<Contents><Key>p/a</Key><Size>7</Size></Contents>"), page(false, "")));
+        assertEquals(List.of(new Shredder.Copy("a", "", 7)), store.copies(""));
+    }
+
+    @Test
+    void aDeletionThatOnlyHidesAnObjectFails() {
+        script.add(exchange -> {
+            exchange.getResponseHeaders().add("x-amz-delete-marker", "true");
+            exchange.sendResponseHeaders(204, -1);
+        });
+        assertEquals(Kind.UNAVAILABLE, failure(() -> store.delete(new Shredder.Copy("a", "", 7))));
+    }
+
+    @Test
+    @Timeout(20)
+    void aListingOfVersionsThatHangsEnds() {
+        Semaphore over = new Semaphore(0);
+        script.add(_ -> over.acquireUninterruptibly());
+        try {
+            assertEquals(Kind.UNAVAILABLE, failure(() -> Stores.shredder(store, Duration.ofMillis(100)).copies("")));
+        } finally {
+            over.release(100);
+        }
     }
 
     @Test

@@ -61,17 +61,14 @@ record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents conte
         }
         surplus(edition).forEach(shredder::delete);
         copies.forEach(shredder::delete);
-        for (Shredder.Copy claim : claims) {
-            objects.put(objects.name(Objects.requireNonNull(EditionName.parse(claim.name())).edition()), new byte[0],
-                    0);
-        }
+        claims.forEach(claim -> objects.put(claimed(claim), new byte[0], 0));
         List<Shredder.Copy> left = shredder.copies(objects.editionsFolder(original));
         if (left.stream().anyMatch(copy -> isSurplus(copy, edition))
                 || !claims.stream().allMatch(claim -> left.stream().anyMatch(copy -> fills(copy, claim)))) {
             throw StoreException.wrong(objects.editionsFolder(original), "it still has what was deleted");
         }
         claims.forEach(shredder::delete);
-        String own = EditionName.claim(edition, id).in(objects);
+        String own = EditionName.claim(objects, edition, id);
         left.stream().filter(copy -> copy.name().equals(own)).forEach(shredder::delete);
         return new Standing(edition, true);
     }
@@ -80,7 +77,7 @@ record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents conte
         SortedMap<Integer, byte[]> pages = new TreeMap<>();
         source.pages.forEach(page -> pages.put(page.offset(),
                 page.content().hasExcess(removals) ? page.content().stripped(removals) : page.bytes()));
-        String claim = EditionName.claim(edition, id).in(objects);
+        String claim = EditionName.claim(objects, edition, id);
         objects.put(claim, new byte[0], 0);
         if (objects.store().stream(objects.editionsFolder(edition), "").noneMatch(item -> item.name().equals(claim))) {
             throw StoreException.wrong(claim, "it is not listed");
@@ -94,8 +91,12 @@ record ObjectPurge(ShardObjects objects, Shredder shredder, VolumeContents conte
         return name != null && name.isClaim() && name.isBefore(through);
     }
 
-    private static boolean fills(Shredder.Copy copy, Shredder.Copy claim) {
-        return copy.size() == 0 && claim.name().startsWith(copy.name() + "-");
+    private String claimed(Shredder.Copy claim) {
+        return objects.name(Objects.requireNonNull(EditionName.parse(claim.name())).edition());
+    }
+
+    private boolean fills(Shredder.Copy copy, Shredder.Copy claim) {
+        return copy.size() == 0 && copy.name().equals(claimed(claim));
     }
 
     private Form read(ObjectId id) {

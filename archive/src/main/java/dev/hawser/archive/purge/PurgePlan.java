@@ -54,6 +54,8 @@ final class PurgePlan {
     /** By tenant, what the removals since the last finished purge may cover. */
     private final Map<Id128, Reach> reaches = new HashMap<>();
     private @Nullable Base swept;
+    private @Nullable String lostBase;
+    private boolean isIncomplete;
 
     /**
      * @param through the end of a swept base, or 0 to plan no change to the chain
@@ -63,8 +65,10 @@ final class PurgePlan {
         this.objects = objects;
         this.heads = heads;
         for (Base base = newest; base != null;) {
-            Base before = ArchiveAudit.before(objects, base);
-            long first = ArchiveAudit.firstAfter(before);
+            Base before = before(base, through);
+            long first = lostBase == null
+                    ? ArchiveAudit.firstAfter(before)
+                    : VolumeContents.links(objects, base).getFirst().header().index();
             TenantLayout layout = base.layout();
             bases.add(objects.baseName(base.digest()));
             attempts.merge(base.attempt(), layout == null ? Integer.MAX_VALUE : layout.objects().size(), Math::max);
@@ -81,11 +85,38 @@ final class PurgePlan {
                 }
                 addVolume(base, first);
             }
+            if (lostBase != null) {
+                ArchiveAudit.attemptsThrough(newest, heads, first - 1)
+                        .forEach(attempt -> attempts.putIfAbsent(attempt, Integer.MAX_VALUE));
+                long lastRemoval = base.rulings().lastRemoval();
+                // Those volumes may have removals of their own, unless an earlier purge has seen to them.
+                isIncomplete = through > 0 && (Math.min(lastRemoval, first - 1) > done
+                        || reaches.values().stream().anyMatch(reach -> reach.first < first));
+            }
             base = before;
         }
         if (swept == null && through > 0) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "it has been recovered since the purge began");
         }
+    }
+
+    /** Null for the first, and for one that is damaged: nothing then proves the bases before it, so their volumes are left alone. */
+    private @Nullable Base before(Base base, long through) {
+        try {
+            return ArchiveAudit.before(objects, base);
+        } catch (StoreException failure) {
+            if (!failure.isDamage() || !base.isByTenant() || (through > 0 && base.end().index() > through)) {
+                throw failure;
+            }
+            lostBase = failure.getMessage();
+            return null;
+        }
+    }
+
+    /** Why it leaves out volumes that may hold removed events, or null. */
+    @Nullable
+    String damage() {
+        return isIncomplete ? lostBase : null;
     }
 
     /** The base whose heads have no removed id. Null if no change is planned. */
@@ -137,8 +168,16 @@ final class PurgePlan {
     /** Whether it is an object, an edition or a base, and none of this chain's. */
     boolean isStray(String name) {
         ObjectId object = Strays.objectOf(objects, name);
-        return object == null
-                ? objects.parseBase(name) != null && !bases.contains(name)
-                : object.number() >= attempts.getOrDefault(object.attempt(), 0);
+        if (object != null) {
+            return object.number() >= attempts.getOrDefault(object.attempt(), 0);
+        }
+        Hash digest = objects.parseBase(name);
+        if (digest == null || bases.contains(name)) {
+            return false;
+        } else if (lostBase == null) {
+            return true;
+        }
+        Base base = Strays.unlessDamaged(() -> objects.base(digest));
+        return base != null && !attempts.containsKey(base.attempt());
     }
 }

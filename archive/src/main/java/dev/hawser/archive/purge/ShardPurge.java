@@ -150,7 +150,7 @@ public final class ShardPurge {
                     .toList();
             deleted.forEach(name -> present.of(name).forEach(shredder::delete));
             listed.all().filter(this::isOldManifest).forEach(shredder::delete);
-            String damage = null;
+            String damage = plan.damage();
             for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {
                 try {
                     rewrite(target, present, new ObjectPurge(objects, shredder,

@@ -3,7 +3,9 @@ package dev.hawser.archive.shard;
 import dev.hawser.api.Limits;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.pages.Spool;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -13,10 +15,12 @@ import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Remains;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
@@ -243,6 +247,25 @@ public final class ArchivedLog {
                     .forEach(table -> probes.add(new Tables.Probe(table, key)));
         }
         List<byte[]> found = Tables.get(tables.pages(), probes);
-        return found.isEmpty() ? 0 : new WireReader(found.getFirst()).number();
+        if (found.isEmpty()) {
+            return 0;
+        }
+        WireReader row = new WireReader(found.getFirst());
+        long index = row.number();
+        if (events.size() == 1 && row.hasMore()) {
+            requirePlace(view(index), stream, events.getFirst(), row.smallNumber());
+        }
+        return index;
+    }
+
+    /** A stub gives an id's version by its place, which only the index proves. */
+    private void requirePlace(EntryView entry, Id128 stream, Id128 event, int place) {
+        for (int section = 0; section < entry.sections(); section++) {
+            if (entry.remains(section) == Remains.ID_KEYS && entry.placeOf(section, event) != place
+                    && UnsequencedAppend.streamKey(entry.tenantId(), entry.stream(section)).equals(stream)) {
+                throw StoreException.wrong(ShardObjects.purgedFolder(base.shard()),
+                        "a stub's ids are not those of the index");
+            }
+        }
     }
 }

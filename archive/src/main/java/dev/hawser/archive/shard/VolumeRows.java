@@ -20,12 +20,8 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what a base and its tables will say of a volume. */
@@ -80,7 +76,11 @@ final class VolumeRows {
         byte[] index = value.reset().number(place.index()).toBytes();
         byte[] greatestId = ids.getFirst();
         for (int event = 0; event < keys.size(); event++) {
-            indexRows.add(new Row(Keys.event(stream, keys.get(event)), index));
+            // No hash covers the order of a stub's keys.
+            indexRows.add(new Row(Keys.event(stream, keys.get(event)),
+                    isOfFifthLevel && keys.size() > 1
+                            ? value.reset().number(place.index()).number(event).toBytes()
+                            : index));
             greatestId = StreamHead.greater(greatestId, ids.get(event));
         }
         addHead(stream, new StreamHead(version, place.index(), place.index(), greatestId,

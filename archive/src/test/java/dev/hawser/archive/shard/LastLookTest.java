@@ -1,5 +1,6 @@
 package dev.hawser.archive.shard;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -86,6 +87,25 @@ class LastLookTest {
             }
         };
         assertThrows(StoreException.class, () -> removing.prepare(store, shortOfNames).apply(false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostBaseStopsOnlyThePurgeOfWhatReachesBackToIt(boolean reachesBack) {
+        String lost = shard.objects.baseName(shard.base.previous());
+        Set<String> older = Set.copyOf(removing.stored.keySet());
+        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "late", 1, new byte[9])));
+        removing.erase(0, reachesBack ? "s3" : "late");
+        byte[] base = removing.stored.remove(lost);
+
+        RemovingShard.Result result = removing.prepare(_ -> {}).apply(true);
+        assertEquals(reachesBack, result.damage() != null);
+        assertEquals(reachesBack, !removing.leftOver().isEmpty());
+        assertNotEquals(0, result.rewritten());
+        removing.stored.put(lost, base);
+        assertTrue(older.stream().filter(name -> name.contains("base-")).allMatch(removing.stored::containsKey));
+        removing.assertTheRestReads(shard.log());
+        removing.audit();
     }
 
     @Test

@@ -49,6 +49,11 @@ final class RemovingShard {
     private long runs;
 
     RemovingShard() {
+        this(true);
+    }
+
+    RemovingShard(boolean isOfFifthLevel) {
+        shard.recipe = new Recipe(false, isOfFifthLevel);
         for (boolean byTenant : List.of(false, false, true)) {
             shard.archive(shard.volume(byTenant, 1, () -> shard.anyEvents(12)));
         }

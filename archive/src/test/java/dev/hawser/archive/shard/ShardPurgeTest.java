@@ -131,8 +131,11 @@ class ShardPurgeTest {
         removing.assertPurged();
     }
 
-    @Test
-    void aStubWhoseKeysAreSwappedIsRefused() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStubWhoseKeysAreSwappedIsRefused(boolean isOfFifthLevel) {
+        RemovingShard removing = new RemovingShard(isOfFifthLevel);
+        SampleShard shard = removing.shard;
         shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "old", 2, new byte[1])));
         Base base = shard.base;
         Entry last = shard.entries.getLast();
@@ -156,8 +159,15 @@ class ShardPurgeTest {
                                 .stripped(expired)));
         shard.memory.put(shard.objects.name(edition.inEdition(edition.edition() + 1)), Edition.of(forged));
 
-        KnownBug.shows("nothing was thrown",
-                () -> assertThrows(StoreException.class, () -> shard.log().entry(last.index())));
+        UnsequencedAppend append = last.body().sections().getFirst().unsequenced();
+        Runnable check = () -> append.eventKeys()
+                .forEach(key -> assertThrows(StoreException.class, () -> shard.log().findEvent(append.streamKey(),
+                        StreamHead.find(shard.pages(), shard.base, append.streamKey()), List.of(key), last.index())));
+        if (isOfFifthLevel) {
+            check.run();
+        } else {
+            KnownBug.shows("nothing was thrown", check::run);
+        }
     }
 
     private static void forEachChange(Consumer<RemovingShard> interruption) {

@@ -54,6 +54,7 @@ public final class ArchivePurge extends AdminCommand {
     /** A volume's entries, its edition, and the shard's listing. */
     private static final long HEAP_BYTES_EACH = 160 << 20;
     private static final int MOST_AT_ONCE = 16;
+    private static final int MOST_FLUSHES = 20;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
@@ -114,9 +115,19 @@ public final class ArchivePurge extends AdminCommand {
             wipes = new Wipes(admin.calls());
         }
 
-        /** A base needs the directory that it was made under, so that is archived after it. */
+        /** A move or a rotation can end between the flushes. The next has that shard certified again. */
         @Override
         public Archived archive(Cut cut, Set<Integer> shards) throws IOException, InterruptedException {
+            Archived archived = null;
+            for (int tries = 1; archived == null; tries++) {
+                archived = flush(tries == 1 ? cut : Cut.NO_MORE, shards, tries < MOST_FLUSHES);
+            }
+            return archived;
+        }
+
+        /** A base needs the directory that it was made under, so that is archived after it. */
+        private @Nullable Archived flush(Cut cut, Set<Integer> shards, boolean mayAskAgain)
+                throws IOException, InterruptedException {
             new Flush(admin, switch (cut) {
                 case NO_MORE -> AdminClient.ARCHIVE_FLUSH;
                 case A_VOLUME -> AdminClient.ARCHIVE_CUT;
@@ -128,7 +139,7 @@ public final class ArchivePurge extends AdminCommand {
                 throw CliException.failed("the archive has been moved meanwhile; run this again");
             }
             topology = after.topology();
-            return NewestBases.read(admin, before, store, root(), shards, terminal());
+            return NewestBases.read(admin, before, store, root(), shards, mayAskAgain, terminal());
         }
 
         @Override

@@ -24,15 +24,20 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The newest base of each of some shards, as the archive itself proves it, in the history that a running cluster is in. */
 final class NewestBases {
     private NewestBases() {}
 
-    /** Leaves out a shard with nothing archived. It fails on any doubt, since objects are deleted on its word. */
-    static PurgeSite.Archived read(Admin admin, ClusterStatus status, ObjectStore store, TrustRoot root,
+    /**
+     * Leaves out a shard with nothing archived. It fails on any doubt, since objects are deleted on its word.
+     *
+     * @param mayAskAgain whether to return null instead, if a shard's signers have just left it or retired their keys
+     */
+    static PurgeSite.@Nullable Archived read(Admin admin, ClusterStatus status, ObjectStore store, TrustRoot root,
             Set<Integer> shards,
-            Terminal terminal)
+            boolean mayAskAgain, Terminal terminal)
             throws IOException, InterruptedException {
         int era = ArchiveSummary.of(status).era();
         for (Catalog other : Catalog.all(store)) {
@@ -51,7 +56,9 @@ final class NewestBases {
                 root.retirements(), choice, shards::contains, terminal);
         List<String> problems = new ArrayList<>(found.damage());
         problems.addAll(comparison.lacking(found));
-        if (!found.doubted().isEmpty()) {
+        if (!found.doubted().isEmpty() && mayAskAgain) {
+            return null;
+        } else if (!found.doubted().isEmpty()) {
             problems.add("retired keys signed the end of " + Names.shards(found.doubted()));
         }
         if (!problems.isEmpty()) {

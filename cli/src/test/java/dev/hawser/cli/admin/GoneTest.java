@@ -69,6 +69,8 @@ class GoneTest {
             Path objects = download(bucket);
             assertEquals(List.of(), Markers.find(objects, REMOVED));
             assertHolds(objects, KEPT);
+            cluster.ok("stream erase acme log-1 --yes");
+            cluster.ok("archive purge --archive-credentials " + keys);
             cluster.stop(1, 2, 3);
             cluster.start(1, 2, 3);
             cluster.awaitAtRest();
@@ -171,6 +173,32 @@ class GoneTest {
             cluster.ok("hold release held");
             cluster.refused("archive purge", "--drop-lost-history deletes them");
             cluster.ok("archive purge --drop-lost-history");
+            assertEquals(List.of(), Markers.find(dir, REMOVED));
+        }
+    }
+
+    @Test
+    void aLostTenantsEventsInAnotherShardsLostHistoryAreNotPassedOver() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 2, Map.of())) {
+            copyFolders(cluster, "before");
+            for (String data : List.of(REMOVED, KEPT)) {
+                cluster.ok("tenant create acme");
+                try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+                    client.append("acme", "user", List.of(event(data)));
+                }
+                Vaults.flush(cluster);
+                if (data.equals(REMOVED)) {
+                    putBack(cluster, "before");
+                    cluster.ok("node vouch --accept-loss --put-back");
+                    cluster.ok("tenant create newcomer");
+                }
+            }
+            cluster.ok("stream erase acme user --yes");
+
+            cluster.refused("archive purge", "--drop-lost-history deletes them");
+            assertEquals("hidden", state(cluster));
+            cluster.ok("archive purge --drop-lost-history");
+            assertEquals("gone", state(cluster));
             assertEquals(List.of(), Markers.find(dir, REMOVED));
         }
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Searches every file for the removed events' markers as soon as a shard says that they are gone. */
@@ -46,20 +47,23 @@ public final class GoneIsGone extends Check {
     public void committed(Boot boot, History.Fact fact) {
         if (fact.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord record
                 && record.stage() == PurgeRecord.Stage.GONE) {
-            world.reach(Landmark.GONE);
             search(world, fact, record);
         }
     }
 
     /** The same for what each shard says now, as {@code erasure list} would. */
     public static void searchAgain(World world) {
-        for (int shard = 0; shard < world.shape.shards(); shard++) {
-            for (History.Fact fact : world.history.log(shard).reversed()) {
-                if (fact.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord record
-                        && record.stage() == PurgeRecord.Stage.GONE) {
-                    search(world, fact, record);
-                    break;
-                }
+        IntStream.range(0, world.shape.shards())
+                .forEach(shard -> searchFrom(world, world.history.log(shard).getLast()));
+    }
+
+    /** The same for the log that ends with this entry. */
+    public static void searchFrom(World world, History.Fact last) {
+        for (History.Fact fact = last; fact != null; fact = fact.before) {
+            if (fact.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord record
+                    && record.stage() == PurgeRecord.Stage.GONE) {
+                search(world, fact, record);
+                return;
             }
         }
     }
@@ -69,6 +73,7 @@ public final class GoneIsGone extends Check {
         if (!gone.place().equals(world.history.directory().archivePlace())) {
             return;
         }
+        world.reach(Landmark.GONE);
         Set<String> removed = removedMarkers(last, gone.swept());
         ((MemoryStore) world.archive.faultless()).objects().forEach((name, bytes) -> requireNone(removed, name, bytes));
         for (Boot boot : world.network.running()) {
@@ -98,7 +103,8 @@ public final class GoneIsGone extends Check {
             entry.events().stream()
                     .filter(event -> later.stream()
                             .anyMatch(removal -> removal.covers(entry.body().owner(), event.stream(), event.index())))
-                    .forEach(event -> ids.add(event.event().id()));
+                    .flatMap(event -> MARKER.matcher(event.event().id()).results())
+                    .forEach(marker -> ids.add(marker.group()));
         }
         return ids;
     }

@@ -73,6 +73,7 @@ public final class Disasters {
     private final Set<Machine> unsound = new HashSet<>();
     /** By shard, where the archive has been seen to end since the last recovery. */
     private final Map<Integer, @Nullable Fact> flushed = new HashMap<>();
+    private @Nullable Erasers erasers;
 
     /** The cluster must run, with an archive. The directory is spared if there are three nodes for it besides the members. */
     public Disasters(World world, Operator operator, Archivist archivist) {
@@ -86,6 +87,21 @@ public final class Disasters {
         safeToStop = new SafeToStop(world, members.stream().map(machine -> machine.node).toList());
         shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed()
                 .toList();
+    }
+
+    /** The same as {@link #run}, while streams are erased and purged. */
+    public void runWithPurges() {
+        erasers = new Erasers(world, operator);
+        ledgers.sendAlso(erasers::send);
+        run();
+    }
+
+    /** No recovery may go on from a copy that was made before it. */
+    private void purge(Erasers with) {
+        with.purge(check);
+        backups.clear();
+        lostDisks.clear();
+        converge();
     }
 
     public void run() {
@@ -103,10 +119,15 @@ public final class Disasters {
             shake();
             if (left == 0 || backups.isEmpty() || !dice.oneIn(4)) {
                 converge();
+                Stream.ofNullable(erasers).forEach(this::purge);
                 backups.add(members.stream().map(Machine::copyWithBundle).toList());
                 ledgers.run(dice.nextLong(6 * SECOND));
                 ledgers.resumeCursors(check);
                 requireRestorable();
+                if (erasers != null && left > 0 && dice.oneIn(2)) {
+                    erasers.beginAPurge();
+                    ledgers.run(dice.nextLong(10 * SECOND));
+                }
             }
             if (left > 0) {
                 strike();

@@ -39,11 +39,17 @@ final class Ledgers {
     private final Map<Integer, Anchor> places = new HashMap<>();
     private String key = "";
     private int events;
+    private Runnable alongside = () -> {};
 
     Ledgers(World world, Operator operator) {
         this.world = world;
         dice = world.dice;
         operator.createTenant(TENANT, world.shape.shards(), issued -> key = issued);
+    }
+
+    /** Runs this whenever it sends. */
+    void sendAlso(Runnable other) {
+        alongside = other;
     }
 
     /** Sends requests for so long. */
@@ -55,6 +61,7 @@ final class Ledgers {
     }
 
     void send() {
+        alongside.run();
         int shard = dice.nextInt(world.shape.shards());
         for (Boot boot : List.copyOf(world.network.running())) {
             if (boot.leads(shard)) {

@@ -84,17 +84,32 @@ public final class Purger {
     /** A sound cluster must be purged of every removal so far. A purge that is still paused must then bring nothing back. */
     public void requireGone() {
         world.scheduler.runUntil(() -> !isMoving, 600 * SECOND);
+        purgeUntilGone();
+        world.scheduler.runUntil(() -> commands.stream().allMatch(PurgeCommand::hasEnded), 600 * SECOND);
+        GoneIsGone.searchAgain(world);
+    }
+
+    void purgeUntilGone() {
         for (int tries = 0;; tries++) {
             PurgeCommand command = new PurgeCommand(world, true, (_, _) -> {}, () -> {});
             world.scheduler.runUntil(command::hasEnded, 600 * SECOND);
-            if (command.trouble() == null) {
-                break;
+            String trouble = command.trouble();
+            if (trouble == null) {
+                return;
             } else if (tries == TRIES) {
-                throw new Violation("progress", "the cluster is not purged: " + command.trouble());
+                throw new Violation("progress", "the cluster is not purged: " + trouble);
+            }
+            if (trouble.contains("there is a hold")) {
+                releaseHolds();
             }
             world.scheduler.run(SECOND);
         }
-        world.scheduler.runUntil(() -> commands.stream().allMatch(PurgeCommand::hasEnded), 600 * SECOND);
-        GoneIsGone.searchAgain(world);
+    }
+
+    /** As the manual says, for a lost history that must go. */
+    private void releaseHolds() {
+        world.history.directory().rules().all().forEach(
+                rules -> rules.holds()
+                        .forEach(held -> operator.order(new Change.ReleaseHold(rules.tenant(), held.id()))));
     }
 }

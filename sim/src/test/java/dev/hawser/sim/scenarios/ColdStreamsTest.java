@@ -6,6 +6,7 @@ import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -15,18 +16,24 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.engine.archive.Archiver;
 import dev.hawser.sim.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams whose heads the nodes have given up, since they do not fit in {@code local-retention}. */
 class ColdStreamsTest {
     private static final int STREAMS = 6000;
+    private static final String MARKED = "marked";
 
     private static Request.Append append(Stage s, String stream, long expectedVersion, String id) {
         return new Request.Append(s.key, Stage.TENANT, stream, expectedVersion, List.of(Event.json(id, "", "1")));
@@ -34,6 +41,7 @@ class ColdStreamsTest {
 
     private static void playCold(BiConsumer<Stage, Reply.Atomic> script) {
         Archiving.playArchived((s, archivist) -> {
+            commit(s, append(s, MARKED, 0, WipesTest.MARKER));
             List<Reply> replies = IntStream.range(0, STREAMS)
                     .mapToObj(at -> new StreamAppend("invoice-" + at, 0, List.of(Event.json("e1", "", "1"))))
                     .gather(Gatherers.windowFixed(Limits.APPEND_STREAMS))
@@ -74,6 +82,27 @@ class ColdStreamsTest {
             Reply listed = s.ask(follower, new Request.Streams(s.key, Stage.TENANT, 0, "invoice-99", "", 100));
             assertEquals(11, ((Reply.Streams) listed).streams().size());
             members(s).forEach(member -> assertEquals(List.of(), member.boot().alarmsEverRaised()));
+        });
+    }
+
+    /** By the command, or by a node that purges itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasedOnesIdLeavesTheCacheOfHeads(boolean byCommand) {
+        playCold((s, _) -> {
+            Predicate<Machine> hasCached = node -> node.disk.names().contains("filters")
+                    && new String(node.disk.contents("filters"), StandardCharsets.ISO_8859_1)
+                            .contains(WipesTest.MARKER);
+            s.ask(s.leader(members(s)), append(s, MARKED, 0, "e2"));
+            assertTrue(members(s).stream().anyMatch(hasCached), "it is cached");
+
+            new Removing(s).erase(MARKED);
+            if (byCommand) {
+                assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            } else {
+                WipesTest.wipe(s, WipesTest.flush(s, Archiver.Depth.SWEEP).sweptThrough(), s.nodes);
+            }
+            assertTrue(members(s).stream().noneMatch(hasCached));
         });
     }
 

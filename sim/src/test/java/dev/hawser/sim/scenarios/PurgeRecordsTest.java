@@ -20,6 +20,7 @@ import dev.hawser.api.Request;
 import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.directory.records.Change;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -30,6 +31,7 @@ import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.sim.faults.PurgeCommand;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -185,6 +187,30 @@ class PurgeRecordsTest {
             assertEquals(List.of(), markedObjects(s));
             s.world.archive.heal();
             s.network.heal();
+        });
+    }
+
+    /** Only the leader and the removed node have signed the base, and no log takes an entry that lacks its events. */
+    @Test
+    void aMemberThatMissedThePurgeCatchesUpThoughNoBaseCanBeProved() {
+        playKeeping((s, archivist) -> {
+            Machine leader = s.leader(s.nodes);
+            List<Machine> others = Archiving.followers(s);
+            others.getFirst().kill();
+            markAndArchive(s, archivist);
+            new Removing(s).erase(Stage.STREAM);
+            assertNotNull(purge(s, STEADILY));
+            long last = s.last(leader).index();
+
+            s.dam(Message.BaseOffer.class, others.getFirst());
+            others.getFirst().start();
+            s.run(3 * SECOND);
+            others.getLast().kill();
+            s.operator.order(Change.RemoveNode.byForce(others.getLast().node));
+            s.run(60 * SECOND);
+            KnownBug.shows("it stays behind",
+                    () -> assertTrue(s.last(others.getFirst()).index() >= last, "it stays behind"));
+            s.endsDown();
         });
     }
 

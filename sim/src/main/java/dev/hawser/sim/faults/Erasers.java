@@ -1,0 +1,77 @@
+package dev.hawser.sim.faults;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Request;
+import dev.hawser.client.Passes;
+import dev.hawser.sim.checks.GoneIsGone;
+import dev.hawser.sim.checks.OneHistory;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and erases streams through {@link Disasters}, and purges between them. A purge may be paused across one. */
+final class Erasers {
+    private static final String TENANT = "mortals";
+
+    private final World world;
+    private final Dice dice;
+    private final Operator operator;
+    private String writer = "";
+    private String eraser = "";
+    /** The streams from here on are not erased. Each has one marker, so that its events in a lost history are sought too. */
+    private int firstOpen;
+    private int events;
+    private @Nullable PurgeCommand paused;
+    private boolean goesOn;
+
+    Erasers(World world, Operator operator) {
+        this.world = world;
+        this.operator = operator;
+        dice = world.dice;
+        operator.createTenant(TENANT, world.shape.shards(), key -> {
+            writer = key;
+            operator.issueEraser(TENANT, other -> eraser = other);
+        });
+    }
+
+    void send() {
+        boolean erases = dice.oneIn(10);
+        int stream = erases ? firstOpen++ : firstOpen + dice.nextInt(4);
+        String marker = GoneIsGone.marker(stream);
+        Request request = erases
+                ? Passes.sign(new Request.Erase(eraser, TENANT, "s" + stream), world.cluster().toString(),
+                        world.trueMillis())
+                : new Request.Append(writer, TENANT, "s" + stream, Request.Append.ANY_VERSION,
+                        List.of(Event.binary(marker + ++events, "", marker.getBytes(StandardCharsets.UTF_8))));
+        Integer shard = world.history.shardOf(request);
+        List.copyOf(world.network.running()).stream().filter(boot -> shard != null && boot.leads(shard))
+                .forEach(boot -> world.call(boot, request, _ -> {}));
+    }
+
+    /** It stops before it may delete anything, since no copy from before that can be put back. */
+    void beginAPurge() {
+        AtomicBoolean hasWiped = new AtomicBoolean();
+        goesOn = false;
+        paused = new PurgeCommand(world, true, (command, step) -> {
+            hasWiped.compareAndSet(false, step.equals("wipe"));
+            while (hasWiped.get() && step.startsWith("commit") && !goesOn) {
+                command.sleep(SECOND);
+            }
+        }, () -> {});
+    }
+
+    /** The cluster must be sound. */
+    void purge(OneHistory check) {
+        PurgeCommand earlier = paused;
+        goesOn = true;
+        world.scheduler.runUntil(() -> earlier == null || earlier.hasEnded(), 600 * SECOND);
+        new Purger(world, operator).purgeUntilGone();
+        IntStream.range(0, world.shape.shards()).forEach(shard -> GoneIsGone.searchFrom(world, check.tip(shard)));
+    }
+}
