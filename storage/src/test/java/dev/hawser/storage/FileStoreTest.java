@@ -270,9 +270,9 @@ class FileStoreTest {
     void aNewerFormatIsRefused() throws IOException {
         open().close();
         ByteBuffer anchor = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("anchor")));
-        anchor.putInt(8, 5).putInt(124, Checksums.crc(anchor, 0, 124));
+        anchor.putInt(8, 6).putInt(124, Checksums.crc(anchor, 0, 124));
         Files.write(folder.resolve("anchor"), anchor.array());
-        assertRefused("is in format 5", this::open);
+        assertRefused("is in format 6", this::open);
     }
 
     @Test
