@@ -6,6 +6,8 @@
   The same happened to a batch that was fenced because its shard was down, which is how a recovery usually begins.
 - **Fix.** A dropped place is kept as a doubt (`Doubts`), and its shard is asked for nothing else until it has judged it. Only a reset or an accepted loss clears doubts, so
   `acceptLoss` now also writes to a group that has no workers. A ticket carries them in a last field, from level 5.
+- **What it missed.** A model tester of the fix lost a takeover. The worker stayed in the roster, and moved on to the old owner's new save, which was past its lost place.
+  A worker whose own last save is gone now has its places judged too.
 - **Tests.** `LostPlacesTest`, and `ReadersTest`.
 - **Cost.** A worker that has been evicted asks each shard in which it differs from the save, and waits up to a second for that.
 - **Limit.** A worker that has died cannot say what it had seen. If its saves are lost too, nothing is left that could tell the others.

@@ -432,19 +432,20 @@ public final class Worker implements AutoCloseable {
         Cursor saved = parse(
                 text == null && group.fromEnd() ? positions.startAtEnd(group.name(), group.scope(), false) : text);
         Roster now = held.roster();
+        // What a spare worker has searched counts only in the group that it was watching.
+        boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
+        if (!goesOn && wasReset(held)) {
+            doubts.clear();
+        } else if (joined && (!goesOn || now.wroteAt(id) < saves.wroteAt())) {
+            // It is evicted, or its saves are lost, and others may have saved past its places since.
+            doubts.leave(done, saved);
+            doubts.judge();
+        }
         saves.catchUp(id, held, done);
         if (now.founded() != founded) {
             pace.forget();
         }
-        // What a spare worker has searched counts only in the group that it was watching.
-        boolean goesOn = now.founded() == founded && now.has(id) == joined && (joined || lookout.knowsAnyOf(now));
         if (!goesOn) {
-            if (wasReset(held)) {
-                doubts.clear();
-            } else if (joined) {
-                doubts.leave(done, saved);
-                doubts.judge();
-            }
             goBackTo(saved);
         }
         if (joined && !now.has(id)) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,26 @@ class LostPlacesTest extends GroupFixture {
         positions.acceptLoss("mailer");
         now += 1000;
         assertEquals(later, worker.next(Duration.ZERO).events());
+    }
+
+    @Test
+    void soIsOneWhoseTakeoverIsLostThoughTheOldOwnerHasPassedItsPlace() {
+        Worker one = join();
+        Worker two = join();
+        run(2, List.of(one, two));
+        Worker stalls = one.shards().contains(keeper) ? one : two;
+        Worker takes = one.shards().contains(keeper) ? two : one;
+        int keptSaves = saves.size();
+        int kept = shards.length(keeper);
+        append(keeper);
+        run(10, List.of(takes));
+        assertEquals(1, handled.size());
+
+        saves.subList(keptSaves, saves.size()).clear();
+        shards.recover(keeper, kept);
+        IntStream.range(0, 10).forEach(i -> append(keeper));
+        run(3, List.of(stalls));
+        assertLost(takes::save);
     }
 
     @Test
