@@ -2,6 +2,7 @@ package dev.hawser.client.feed;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Doubts implements Feeds.Sender {
     /** A shard that takes longer judges its place when it is next asked for anything. */
     private static final int PATIENCE_MILLIS = 1000;
+    private static final int SLOW_MILLIS = 300;
+    private static final Reply.Failure SLOW = Reply.Failure.of(ErrorCode.UNAVAILABLE, "no answer yet");
+    private static final CompletableFuture<Reply.@Nullable Failure> SOUND = CompletableFuture.completedFuture(null);
 
     private final FeedShards shards;
     /** By the shard's id. */
@@ -47,10 +52,11 @@ final class Doubts implements Feeds.Sender {
 
     /** @throws HawserException if a shard that answers soon refuses its place */
     void judge() {
-        List<CompletableFuture<Reply>> verdicts = places().stream().map(this::ask).toList();
+        List<CompletableFuture<Reply.@Nullable Failure>> verdicts = places().stream().map(this::ask).toList();
         Feeds.endsWithin(CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new)), PATIENCE_MILLIS);
-        for (CompletableFuture<Reply> verdict : verdicts) {
-            if (verdict.getNow(null) instanceof Reply.Failure failure && !failure.code().isPassing()) {
+        for (CompletableFuture<Reply.@Nullable Failure> verdict : verdicts) {
+            Reply.Failure failure = verdict.getNow(SLOW);
+            if (failure != null && !failure.code().isPassing()) {
                 throw HawserException.of(failure);
             }
         }
@@ -64,14 +70,28 @@ final class Doubts implements Feeds.Sender {
         open.clear();
     }
 
-    private CompletableFuture<Reply> ask(Cursor.Place place) {
+    /** The refusal, or null. A place that is trimmed needs the archive, so if that is slow, it will do that nothing was lost since. */
+    private CompletableFuture<Reply.@Nullable Failure> ask(Cursor.Place place) {
         Anchor seen = place.seen();
-        return shards.ask(Cursor.Place.after(place.slot(), seen), 0, 0).thenApply(verdict -> {
-            if (!(verdict instanceof Reply.Failure)) {
-                open.remove(shards.ids().get(place.slot()), place);
-            }
-            return verdict;
-        });
+        CompletableFuture<Reply.@Nullable Failure> exact = shards
+                .ask(Cursor.Place.after(place.slot(), seen), 0, 0).<Reply
+                .@Nullable Failure>thenApply(reply -> reply instanceof Reply.Failure failure ? failure : null);
+        return exact.copy().completeOnTimeout(SLOW, SLOW_MILLIS, TimeUnit.MILLISECONDS).<Reply
+                .@Nullable Failure>thenCompose(refusal -> refusal == null || !refusal.code().isPassing()
+                        ? exact
+                        : shards.askLoss(place.slot(), seen.history()).<Reply
+                                .@Nullable Failure>thenCompose(loss -> isKept(seen, loss) ? SOUND : exact)).<Reply
+                .@Nullable Failure>thenApply(refusal -> {
+                    if (refusal == null) {
+                        open.remove(shards.ids().get(place.slot()), place);
+                    }
+                    return refusal;
+                });
+    }
+
+    private static boolean isKept(Anchor seen, Reply.Failure loss) {
+        return loss.code() == ErrorCode.BAD_TOKEN
+                || (loss.code() == ErrorCode.LOST_IN_RESTORE && seen.index() <= loss.version());
     }
 
     @Override
@@ -79,9 +99,9 @@ final class Doubts implements Feeds.Sender {
         Cursor.Place place = request instanceof Request.Feed feed ? open.get(feed.shard()) : null;
         return place == null
                 ? shards.sender().send(request)
-                : ask(place).thenCompose(verdict -> verdict instanceof Reply.Failure
-                        ? CompletableFuture.completedFuture(verdict)
-                        : shards.sender().send(request));
+                : ask(place).thenCompose(refusal -> refusal == null
+                        ? shards.sender().send(request)
+                        : CompletableFuture.completedFuture(refusal));
     }
 
     @Override

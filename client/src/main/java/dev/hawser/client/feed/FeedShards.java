@@ -16,6 +16,8 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
     /** A wait of 1 ms rather than 0 spares the round trip to a majority, where any committed prefix will do. */
     static final int ANY_PREFIX = 1;
 
+    /** Every shard refuses it, and says as it does what it has lost. */
+    static final Anchor NEVER_WRITTEN = new Anchor(1L << 56, 1);
     private static final Reply.Failure UNRANKED = Reply.Failure.of(ErrorCode.BEHIND,
             "the cursor needs level 5, and the node that answered has yet to hear of it");
 
@@ -26,6 +28,11 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
     /** A page whose anchors have the hash of this entry, if it is committed. It claims to have seen nothing. */
     CompletableFuture<Reply> askAnchor(int slot, long index) {
         return send(slot, index, 0, 0, Anchor.START, 0);
+    }
+
+    /** {@code BAD_TOKEN} if the shard has lost nothing since that history, or else {@code LOST_IN_RESTORE}. It needs no archive. */
+    CompletableFuture<Reply.Failure> askLoss(int slot, int history) {
+        return ask(Cursor.Place.after(slot, NEVER_WRITTEN.in(history)), 0, 0).thenApply(Reply.Failure.class::cast);
     }
 
     /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */

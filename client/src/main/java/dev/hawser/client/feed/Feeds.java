@@ -37,9 +37,6 @@ public final class Feeds {
     private static final Reply NO_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
             "this is not a commit token that an append to this feed's tenant returned");
 
-    /** Every shard refuses it, and says as it does what it has lost. */
-    private static final Anchor NEVER_WRITTEN = new Anchor(1L << 56, 1);
-
     /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
     public interface Sender {
         CompletableFuture<Reply> send(Request request);
@@ -252,7 +249,7 @@ public final class Feeds {
     String beforeLoss(String tenant, String stream, FeedScope scope) {
         FeedShards keeper = await(locate(FeedScope.ofStream(tenant, stream)));
         // A node of an earlier release knows no history's name.
-        Reply.Failure verdict = (Reply.Failure) await(keeper.ask(Cursor.Place.after(0, NEVER_WRITTEN), 0, 0));
+        Reply.Failure verdict = await(keeper.askLoss(0, Anchor.UNKNOWN));
         if (verdict.code() == ErrorCode.BAD_TOKEN) {
             return null;
         } else if (verdict.code() != ErrorCode.LOST_IN_RESTORE) {
@@ -262,7 +259,7 @@ public final class Feeds {
         Cursor cursor = parse(null, scope, shards.width());
         int slot = shards.ids().indexOf(keeper.ids().get(0));
         if (slot >= 0) {
-            cursor.moveTo(Cursor.Place.after(slot, NEVER_WRITTEN.in(Anchor.ORIGINAL)));
+            cursor.moveTo(Cursor.Place.after(slot, FeedShards.NEVER_WRITTEN.in(Anchor.ORIGINAL)));
         }
         return await(new Rewind(shards, cursor, scheduler).run());
     }

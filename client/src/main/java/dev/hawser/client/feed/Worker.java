@@ -493,8 +493,10 @@ public final class Worker implements AutoCloseable {
 
     /** The roster to write as this version, or null if nothing needs writing. */
     private @Nullable Roster plan(long version, Purpose purpose) {
+        // Only a reset makes the group begin anew, so that any worker can tell that there has been one.
         Roster next = roster.members().isEmpty()
-                ? Roster.found(version, group.scope().types(), shards.width())
+                ? Roster.found(roster.founded() == 0 ? version : roster.founded(), group.scope().types(),
+                        shards.width())
                 : roster;
         Set<Long> stalled = lookout.stalled(roster, id, done);
         next = stalled.isEmpty() ? next : next.evict(stalled, id, version);

@@ -35,6 +35,8 @@ final class FakeShards implements Feeds.Sender {
     volatile double flakiness;
     volatile int deadShard = -1;
     volatile boolean revoked;
+    /** The entries before this are only in an archive that does not answer. */
+    volatile long unreachableBefore;
     /** Unknown, as before level 4, when a node may refuse a request with a size. */
     volatile int history = Anchor.UNKNOWN;
     /** These never answer, as a shard without a majority does not until the client's deadline. */
@@ -113,6 +115,9 @@ final class FakeShards implements Feeds.Sender {
 
     private void answer(Request.Feed feed, CompletableFuture<Reply> reply) {
         if (silent.contains(feed.shard())) {
+            return;
+        }
+        if (feed.seen().index() > 0 && feed.seen().index() < unreachableBefore) {
             return;
         }
         if (revoked) {

@@ -43,6 +43,8 @@ class LostPlacesTest extends GroupFixture {
     void aWorkerWhoseJoiningIsLostIsTold(boolean anotherJoins) {
         join().close();
         int kept = shards.length(keeper);
+        join().close();
+        join().close();
         Worker worker = join();
         append(keeper);
         assertEquals(1, worker.next(Duration.ZERO).events().size());
@@ -60,6 +62,10 @@ class LostPlacesTest extends GroupFixture {
         assertLost(() -> worker.next(Duration.ZERO));
         assertEquals(written, saves.size());
         positions.acceptLoss("mailer");
+        if (anotherJoins) {
+            join().close();
+            join().close();
+        }
         assertEquals(later, worker.next(Duration.ZERO).events());
     }
 
@@ -100,6 +106,21 @@ class LostPlacesTest extends GroupFixture {
         IntStream.range(0, 10).forEach(i -> append(keeper));
         run(3, List.of(stalls));
         assertLost(takes::save);
+    }
+
+    @Test
+    void anEvictedWorkerNeedsNoArchiveIfNothingWasLost() {
+        Group narrow = GROUP.withScope(FeedScope.ofStream("acme", shards.streamOn(other)));
+        Worker evicted = feeds.worker(narrow, () -> now).start();
+        append(other);
+        run(2, List.of(evicted));
+        append(other);
+        try (Worker takes = feeds.worker(narrow, () -> now).start()) {
+            run(10, List.of(takes));
+        }
+        assertEquals(2, handled.size());
+        shards.unreachableBefore = 2;
+        assertEquals(append(other), evicted.next(Duration.ofSeconds(20)).events());
     }
 
     @Test
