@@ -63,7 +63,12 @@ public final class LostTenants implements LostTokens {
      */
     @Override
     public Reply.@Nullable Failure lossOf(Tenant tenant, String token) {
-        return tenant.number() >= oldTenants && Token.isWellFormed(token) ? TOKEN_GIVEN_UP : null;
+        return mayHaveNamesake(tenant) && Token.isWellFormed(token) ? TOKEN_GIVEN_UP : null;
+    }
+
+    @Override
+    public boolean mayHaveNamesake(Tenant tenant) {
+        return tenant.number() >= oldTenants;
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Rulings;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
@@ -43,7 +44,8 @@ final class FeedPages {
     private final List<Anchor> anchors = new ArrayList<>();
     private final List<Integer> breaks = new ArrayList<>();
     private final List<Integer> ranks = new ArrayList<>();
-    private final boolean isRanked;
+    private final boolean isFifthLevel;
+    private final TenantSalt salt;
     private final List<Gap> gaps = new ArrayList<>();
     private final Rulings rulings;
     /** Null if the shard has no removal. */
@@ -62,7 +64,8 @@ final class FeedPages {
         this.shard = shard;
         this.feed = feed;
         this.tenant = tenant;
-        isRanked = feed.filter().hasTimes() && loop.directory.level() >= Build.FIFTH_LEVEL;
+        isFifthLevel = loop.directory.level() >= Build.FIFTH_LEVEL;
+        salt = TenantSalt.of(tenant);
         rulings = store.rulings(shard.id);
         removed = rulings.lastRemoval() == 0 ? null : new Removed(history, shard.id, rulings);
     }
@@ -74,7 +77,7 @@ final class FeedPages {
 
     /** Whether this replica has committed that very entry. */
     boolean holds(Anchor seen) {
-        return seen.index() <= shard.committed() && seen.matches(anchor(seen.index()));
+        return seen.index() <= shard.committed() && salt.matches(seen, anchor(seen.index()));
     }
 
     boolean holds(Token token) {
@@ -174,7 +177,7 @@ final class FeedPages {
         }
         // A reader can stop after one of its entries, and another page can end just before one.
         addAnchor(anchors, entry.position().index() - 1);
-        anchors.add(entry.position().anchor());
+        anchors.add(shown(entry.position().anchor()));
         return true;
     }
 
@@ -221,7 +224,7 @@ final class FeedPages {
         if (feed.filter().admits(event)) {
             events.add(event);
             memory += Footprint.of(event);
-            if (isRanked) {
+            if (isFifthLevel && feed.filter().hasTimes()) {
                 ranks.add(rank);
             }
         }
@@ -265,9 +268,14 @@ final class FeedPages {
         return index == 0 ? Anchor.START : slot(index).position().anchor();
     }
 
+    /** A node of an earlier release would take a salted anchor for another history's. */
+    private Anchor shown(Anchor entry) {
+        return isFifthLevel ? salt.mix(entry) : entry;
+    }
+
     private void addAnchor(List<Anchor> to, long index) {
         if (to.isEmpty() || to.getLast().index() < index) {
-            to.add(anchor(index));
+            to.add(shown(anchor(index)));
         }
     }
 

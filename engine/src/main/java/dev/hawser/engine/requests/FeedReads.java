@@ -13,6 +13,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import java.util.HashMap;
 import java.util.Map;
@@ -97,8 +98,12 @@ final class FeedReads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after, boolean proven) {
+        Tenant tenant = read.feed.tenant() == null ? null : loop.directory.tenant(read.feed.tenant());
+        boolean isSalted = tenant != null && lostTokens.mayHaveNamesake(tenant)
+                && loop.directory.level() >= Build.FIFTH_LEVEL;
         Lineage lineage = new Lineage(loop.directory.eras(), read.shard.id,
-                read.shard.replica.log().committedHistory().forks());
+                read.shard.replica.log().committedHistory().forks(),
+                isSalted ? TenantSalt.of(read.tenant) : TenantSalt.NONE);
         // A node of an earlier release would refuse a cursor that names one.
         int name = loop.directory.level() >= Build.FOURTH_LEVEL ? lineage.name() : Anchor.UNKNOWN;
         reads.inTurn(read.shard, read.pending, history -> {

@@ -7,6 +7,7 @@ import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Eras;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
@@ -16,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The restores and recoveries that a shard's log has been through. A cursor carries a short name for those that it was read after, so a
  * later replica can tell how much of the reader's log it has kept.
+ *
+ * @param salt for the feed of a tenant that may have the name of a lost one, whose histories are not its own
  */
-record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
+record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks, TenantSalt salt) {
+    Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
+        this(eras, shard, forks, TenantSalt.NONE);
+    }
+
     /** On the loop: that in which an entry would commit, if it were proposed now. */
     static Lineage toCommit(Loop loop, HostedShard shard) {
         return new Lineage(loop.directory.eras(), shard.id, shard.replica.history().forks());
@@ -32,7 +39,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks) {
     private int name(int restores, int recoveries) {
         int mixed = Long.hashCode((restores == 0 ? 0 : eras.all().get(restores - 1).term())
                 ^ (recoveries == 0 ? 0 : forks.get(recoveries - 1).id().high()));
-        return mixed == Anchor.UNKNOWN ? Anchor.ORIGINAL : mixed;
+        return salt.mix(mixed == Anchor.UNKNOWN ? Anchor.ORIGINAL : mixed);
     }
 
     /**

@@ -10,6 +10,9 @@ public interface LostTokens {
     /** The refusal for a token that is not the tenant's, or null if no recovery explains that. From any thread. */
     Reply.@Nullable Failure lossOf(Tenant tenant, String token);
 
+    /** Whether a recovery may have lost an earlier tenant of this name. From any thread. */
+    boolean mayHaveNamesake(Tenant tenant);
+
     /** Names the directory's recoveries, as {@link Anchor#history} does a shard's. It is unknown until this node has all deltas. From any thread. */
     int directoryHistory();
 }

@@ -1,9 +1,11 @@
 package dev.hawser.sim.checks;
 
+import dev.hawser.api.Request;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
@@ -58,6 +60,11 @@ public abstract class Check implements Watcher {
     }
 
     /** A tenant that a node has served, and which must therefore exist. */
+    final TenantSalt saltOf(Request.Feed feed) {
+        Tenant tenant = feed.tenant() == null ? null : history.directory().tenant(feed.tenant());
+        return TenantSalt.of(tenant == null ? null : tenant.id());
+    }
+
     final Tenant tenant(String tenant) {
         return Objects.requireNonNull(history.directory().tenant(tenant), tenant);
     }

@@ -120,11 +120,11 @@ public final class OneHistory extends Check {
                     && given.equals(all.subList(0, (int) page.head()).reversed().subList(0, given.size())),
                     () -> call + " gives " + given + " of " + all);
         } else if (call.request instanceof Request.Feed feed) {
-            require(!deniesCursor(reply) || !hasEntry(floor, feed.seen()),
+            require(!deniesCursor(reply) || !hasEntry(floor, feed, feed.seen()),
                     () -> call + " gets " + reply + ", and nothing of its cursor is lost");
             // With a wait, a replica that has missed the recovery may still give what it had committed.
             require(!(reply instanceof Reply.FeedPage page) || feed.waitMillis() > 0
-                    || hasEntry(tip, page.anchorAt(page.through())), () -> call + " ends in another history");
+                    || hasEntry(tip, feed, page.anchorAt(page.through())), () -> call + " ends in another history");
         }
     }
 
@@ -133,9 +133,9 @@ public final class OneHistory extends Check {
                 && (failure.code() == ErrorCode.LOST_IN_RESTORE || failure.code() == ErrorCode.BAD_TOKEN);
     }
 
-    private static boolean hasEntry(Fact last, Anchor anchor) {
+    private boolean hasEntry(Fact last, Request.Feed feed, Anchor anchor) {
         Fact fact = at(last, anchor.index());
-        return anchor.index() == 0 || (fact != null && anchor.matches(fact.entry.position().anchor()));
+        return anchor.index() == 0 || (fact != null && saltOf(feed).matches(anchor, fact.entry.position().anchor()));
     }
 
     /** The log that ends with an entry, newest first. */

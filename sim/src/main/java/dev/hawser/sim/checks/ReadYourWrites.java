@@ -143,9 +143,10 @@ final class ReadYourWrites extends Check {
 
     private void checkFeed(Invocation call, Request.Feed feed, Reply.FeedPage page) {
         List<History.Fact> log = history.log(feed.shard());
-        require(holds(feed.shard(), feed.seen(), log.size()), () -> call + " resumes a cursor of another history");
+        require(holds(feed, log.size()), () -> call + " resumes a cursor of another history");
         for (Anchor anchor : page.anchors()) {
-            require(anchor.index() == 0 || anchor.equals(log.get((int) anchor.index() - 1).entry.position().anchor()),
+            require(anchor.index() == 0 || (anchor.fingerprint() != Anchor.UNKNOWN
+                    && saltOf(feed).matches(anchor, log.get((int) anchor.index() - 1).entry.position().anchor())),
                     () -> call + " gives " + anchor + ", which is not of this history");
         }
         require(LongStream.concat(LongStream.of(page.through()), page.events().stream().mapToLong(StoredEvent::index))
@@ -199,10 +200,12 @@ final class ReadYourWrites extends Check {
     }
 
     /** Whether the shard's log, up to an index, holds the entry. Past a restore's cut, only a hash can show that. */
-    private boolean holds(int shard, Anchor seen, long through) {
+    private boolean holds(Request.Feed feed, long through) {
+        int shard = feed.shard();
+        Anchor seen = feed.seen();
         return seen.index() <= through && (seen.fingerprint() == Anchor.UNKNOWN
                 ? history.directory().eras().all().stream().allMatch(era -> seen.index() <= era.cut(shard).index())
-                : seen.matches(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
+                : saltOf(feed).matches(seen, history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
     }
 
     private boolean isLost(Token token) {
@@ -216,7 +219,7 @@ final class ReadYourWrites extends Check {
             boolean hadALoss = !history.directory().eras().all().isEmpty()
                     || (shard != null && history.keptAtLoss(shard) >= 0);
             require(hadALoss && (call.request instanceof Request.Feed feed
-                    ? hasBadToken(feed) || !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard()))
+                    ? hasBadToken(feed) || !holds(feed, call.committedBefore(feed.shard()))
                     : call.request instanceof Request.Read read
                             && entryOf(Objects.requireNonNull(read.token()), read.tenant()) == null),
                     () -> call + " is told of a loss, and nothing of it is lost");
@@ -234,7 +237,7 @@ final class ReadYourWrites extends Check {
             require(named == null || !named.entry.body().owner().equals(tenant(read.tenant()).id()),
                     () -> call + " has a good token refused");
         } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Feed feed) {
-            require(hasBadToken(feed) || !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard())),
+            require(hasBadToken(feed) || !holds(feed, call.committedBefore(feed.shard())),
                     () -> call + " has a good cursor refused");
             world.reach(Landmark.OTHER_HISTORY_REFUSED, call.boot);
         }

@@ -4,8 +4,8 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -26,12 +26,14 @@ import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -220,6 +222,35 @@ class GivenUpEventsTest {
     }
 
     @Test
+    void theCursorOfALostTenantIsLostInTheNextOfItsName() {
+        readPastALostTenant(LATE_TENANT);
+    }
+
+    @Test
+    void soIsOneOfAllTenants() {
+        KnownBug.shows("but was: <dev.hawser.api.Reply.FeedPage>", () -> readPastALostTenant(null));
+    }
+
+    private static void readPastALostTenant(String tenant) {
+        play(s -> {
+            Function<Anchor, Reply> feed = seen -> s.ask(s.d,
+                    new Request.Feed(s.world.keys.adminKey(), tenant, null, 0, seen.index(), 10, 0, seen));
+            Supplier<Anchor> end = () -> {
+                Reply.FeedPage page = assertInstanceOf(Reply.FeedPage.class, feed.apply(Anchor.START));
+                return page.anchorAt(page.through());
+            };
+            List<Anchor> old = new ArrayList<>();
+            loseTenant(s, () -> old.add(end.get()));
+            s.commit(List.of(farSide(s)), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM, 0,
+                    List.of(Event.json("other", "", "1"))));
+            s.until("D has searched its logs", () -> hasSetAside(s.d));
+
+            assertInstanceOf(Reply.FeedPage.class, feed.apply(end.get()));
+            assertEquals(0, Stage.assertRefused(feed.apply(old.getFirst()), ErrorCode.LOST_IN_RESTORE).version());
+        });
+    }
+
+    @Test
     void aMoveDeletesNoLogBeforeItIsSearchedForLostTenants() {
         play(s -> {
             s.d.cannotSetAside = true;
@@ -296,6 +327,10 @@ class GivenUpEventsTest {
 
     /** Recovers the directory without a tenant that has two events on the far side. Returns their token. */
     private static String loseTenant(Stage s) {
+        return loseTenant(s, () -> {});
+    }
+
+    private static String loseTenant(Stage s, Runnable beforeTheLoss) {
         Machine[] far = farSide(s);
         s.moveAndWait(far);
         s.settle();
@@ -304,6 +339,7 @@ class GivenUpEventsTest {
         String token = s.commit(List.of(far), new Request.Append(createTenant(s), LATE_TENANT, Stage.STREAM, 0,
                 List.of(Event.json("first", "", "1"), Event.json("second", "", "2")))).token();
         s.run(2 * SECOND);
+        beforeTheLoss.run();
         recoverDirectory.run();
         s.until("the creation is given up",
                 () -> s.nodes.stream().allMatch(node -> copy(node).tenant(LATE_TENANT) == null));
