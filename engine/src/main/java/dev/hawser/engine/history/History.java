@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +197,13 @@ public final class History implements StoreReads {
         StoredBase stored = head.index() == 0 ? trims.base(shard) : null;
         StreamHead archived = stored == null ? null : StreamHead.newest(heads(stored), stored.base(), streamKey);
         return archived == null ? head : new Store.Head(archived.version(), archived.index());
+    }
+
+    /** Says that these streams' heads are about to be sought. A reader that may fetch gets the cold ones together, for the cache. */
+    public void expectHeads(int shard, Supplier<List<Id128>> streamKeys) {
+        if (wait != null) {
+            var _ = heads(shard, streamKeys.get());
+        }
     }
 
     /** As {@link #head} for each. Cold ones lie in no useful order, so one by one each would be a call to the store. */

@@ -10,7 +10,9 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An append on its way through the leader. */
@@ -24,6 +26,8 @@ final class PendingAppend extends PendingWrite {
     AppendLookup lookup;
     /** For the save of a position: the version that it may follow, or -1. */
     long checkedAgainst = -1;
+    /** For an {@link UnchangedSave} whose id was not sought in the archive: the one version after which it is harmless, or -1. */
+    long onlyAfter = -1;
     /** In a batch, the next append to the same stream, until that starts. */
     @Nullable
     PendingAppend next;
@@ -32,6 +36,8 @@ final class PendingAppend extends PendingWrite {
     PendingAppend follows;
     /** In a batch, whether it is to be decided in the turn of its pack. For the loop alone. */
     boolean isDueWithPack;
+    /** In a batch, the keys of all its streams, for the first append that needs the archive. */
+    Supplier<List<Id128>> streamsOfBatch = List::of;
     /** In a batch, what was looked up ahead for the previous append to the same stream. */
     private @Nullable AppendLookup ofStream;
     private long lastVersion;
@@ -62,6 +68,7 @@ final class PendingAppend extends PendingWrite {
 
     @Override
     void lookUp(History history, HostedShard shard) {
+        history.expectHeads(shard.id, streamsOfBatch);
         AppendLookup pastTheTrim = isSave() && (lookup == null || !lookup.repeats())
                 ? PositionSaves.pastTheTrim(loop, history, shard.id, this)
                 : null;

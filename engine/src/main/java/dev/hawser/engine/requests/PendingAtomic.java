@@ -77,8 +77,7 @@ final class PendingAtomic extends PendingWrite {
 
     @Override
     void lookUp(History history, HostedShard shard) {
-        // This fetches cold heads together, and the lookups then find them in the cache.
-        var _ = history.heads(shard.id, parts.stream().map(part -> part.events.streamKey()).toList());
+        history.expectHeads(shard.id, () -> parts.stream().map(part -> part.events.streamKey()).toList());
         parts.forEach(part -> part.lookup = AppendLookup.of(history, shard, part.events, part.lookup));
     }
 

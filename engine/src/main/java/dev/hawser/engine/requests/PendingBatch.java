@@ -4,18 +4,23 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StreamAppend;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.pools.Footprint;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +89,11 @@ final class PendingBatch {
     void start(Consumer<PendingAppend> lookAhead) {
         Map<String, PendingAppend> lasts = HashMap.newHashMap(results.length);
         Set<String> broken = new HashSet<>();
+        AtomicBoolean given = new AtomicBoolean();
+        Supplier<List<Id128>> streamKeys = () -> given.getAndSet(true)
+                ? List.of()
+                : batch.appends().stream().map(StreamAppend::stream).distinct().filter(lasts::containsKey)
+                        .map(stream -> UnsequencedAppend.streamKey(admitted.owner().id(), stream)).toList();
         PendingAppend[] appends = new PendingAppend[results.length];
         for (int i = 0; i < results.length; i++) {
             int place = i;
@@ -99,6 +109,7 @@ final class PendingBatch {
                         goOnAfter(appends[place], result);
                         record(place, result);
                     });
+            appends[place].streamsOfBatch = streamKeys;
             PendingAppend before = lasts.put(item.stream(), appends[place]);
             if (before == null) {
                 appends[place].isDueWithPack = true;
