@@ -192,8 +192,16 @@ public final class Appends implements HostedShard.Listener {
 
     void lookUpElsewhere(PendingWrite append, RuntimeException why) {
         Turns lookUp = new Turns(shard, set, append, history -> {
-            append.lookUp(history, shard);
-            loop.post(() -> submit(append));
+            try {
+                append.lookUp(history, shard);
+                loop.post(() -> submit(append));
+            } catch (NeedsArchiveException older) {
+                UnchangedSave unchanged = UnchangedSave.of(history, shard.id, append);
+                if (unchanged == null) {
+                    throw older;
+                }
+                loop.post(() -> unchanged.askTheArchive(shard, set));
+            }
             return null;
         });
         boolean isLocal = why instanceof NotInMemoryException;
@@ -211,6 +219,10 @@ public final class Appends implements HostedShard.Listener {
         String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
         if (problem != null) {
             append.refuse(ErrorCode.BAD_REQUEST, problem);
+        } else if (append.onlyAfter >= 0 && append.onlyAfter != version) {
+            append.onlyAfter = -1;
+            append.lookup = null;
+            loop.later(append);
         } else if (!PositionSaves.isSave(append.unsequenced) || append.checkedAgainst == version) {
             EventBatch section = new EventBatch(version + 1, proposer.timeMillis(), append.unsequenced);
             if (propose(append, section)) {

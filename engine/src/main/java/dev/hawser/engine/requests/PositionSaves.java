@@ -15,7 +15,6 @@ import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.Store;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +66,7 @@ final class PositionSaves {
         // An earlier try would have raised the version, and would lie after any entry that its cursor has seen.
         boolean passes = save.expectedVersion != Request.Append.ANY_VERSION
                 ? save.expectedVersion == head.version()
-                : hasSeenAllTrimmed(loop, history, shard, save.unsequenced)
-                        || (head.index() > trimmed && changesNothing(history, shard, save.unsequenced, head.version()));
+                : hasSeenAllTrimmed(loop, history, shard, save.unsequenced);
         return passes ? new AppendLookup(trimmed, head.version(), false) : null;
     }
 
@@ -83,12 +81,6 @@ final class PositionSaves {
                 ? shard
                 : cursor.feed().stream() != null ? 0 : tenant.shards().shards().indexOf(shard);
         return slot >= 0 && slot < cursor.width() && history.keepsAllAfter(shard, cursor.place(slot).seen());
-    }
-
-    private static boolean changesNothing(History history, int shard, UnsequencedAppend save, long version) {
-        Event newest = SavedPosition.save(history, shard, save.streamKey(), version);
-        Event event = save.events().getFirst();
-        return Arrays.equals(newest.data(), event.data()) && Arrays.equals(newest.metadata(), event.metadata());
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */

@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.scenarios.Archiving.commit;
 import static dev.hawser.sim.scenarios.Archiving.members;
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +13,8 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -34,7 +37,11 @@ class SavesInAnOutageTest {
     }
 
     private static Reply save(Stage s, String id, Cursor cursor, long expectedVersion) {
-        return s.ask(s.leader(members(s)),
+        return s.await(send(s, id, cursor, expectedVersion));
+    }
+
+    private static Call send(Stage s, String id, Cursor cursor, long expectedVersion) {
+        return s.send(s.leader(members(s)),
                 new Request.Append(s.key, Stage.TENANT, Limits.POSITION_PREFIX + "mailer", expectedVersion, List.of(
                         Event.binary(id, Limits.POSITION_TYPE, cursor.text().getBytes(StandardCharsets.US_ASCII)))));
     }
@@ -43,14 +50,18 @@ class SavesInAnOutageTest {
         return assertInstanceOf(Reply.Appended.class, reply, reply::toString).version();
     }
 
+    private static void beginOutage(Stage s) {
+        s.world.archive.set(Fault.DOWN, 1);
+        members(s).forEach(member -> member.boot().engine().histories().dropCaches());
+    }
+
     /** The position has been rewound to the start by version 2, which the nodes have. */
     private static void play(Consumer<Stage> before, Consumer<Stage> inTheOutage) {
         Archiving.play(s -> {
             before.accept(s);
             Archiving.trimAll(s, 1);
             assertEquals(2, version(save(s, "zzz", start(s), 1)));
-            s.world.archive.set(Fault.DOWN, 1);
-            members(s).forEach(member -> member.boot().engine().histories().dropCaches());
+            beginOutage(s);
             inTheOutage.accept(s);
         });
     }
@@ -67,6 +78,42 @@ class SavesInAnOutageTest {
     @Test
     void soIsOneThatChangesNothing() {
         play(s -> assertEquals(3, version(save(s, "a", start(s), ANY))));
+    }
+
+    /** The second copy moves nothing, and only raises the version. */
+    @Test
+    void inAnOutageARepeatThatChangesNothingIsStoredAgain() {
+        KnownBug.shows("P6 exactly once", () -> play(s -> save(s, "zz", start(s), ANY)));
+    }
+
+    @Test
+    void aStoreThatAnswersIsAskedAboutOneThatChangesNothing() {
+        play(s -> {
+            s.world.archive.heal();
+            assertEquals(1, version(save(s, "zz", start(s), ANY)));
+        });
+    }
+
+    @Test
+    void aRepeatThatChangedNothingDoesNotFollowARewindThatWasUnderWay() {
+        Archiving.play(s -> {
+            Cursor old = end(s);
+            assertEquals(1, version(save(s, "zz", old, ANY)));
+            Archiving.trimAll(s, 1);
+            assertEquals(2, version(save(s, "zzz", old, ANY)));
+            beginOutage(s);
+
+            Machine leader = s.leader(members(s));
+            long before = s.last(leader).index();
+            Stage.Dam acks = s.dam((_, to, _) -> to == leader.node);
+            Call rewind = send(s, "zzzz", start(s), 2);
+            s.until("the rewind is proposed", () -> s.last(leader).index() > before);
+            Call repeat = send(s, "zz", old, ANY);
+            s.run(50 * MILLI);
+            acks.release();
+            assertEquals(3, version(s.await(rewind)));
+            assertTrue(assertInstanceOf(Reply.Failure.class, s.await(repeat)).isOfTheArchive());
+        });
     }
 
     @Test
