@@ -30,7 +30,7 @@
 - **Fix.** `History.heads` fetches 128 together, and a listing ends with what it has once the archive has been slow. An atomic append and a batch fetch their heads together too:
   a batch to 1,000 cold streams had stored 691 in 5 s, and now stores all in 0.4 s (one run each).
   Names are taken a leaf at a time: in a small cache, each name had cost a descent.
-- **Test.** `ColdStreamsTest.aSlowStoreIsAskedForManyAtOnce`, whose listing made 1,591 calls before. Its atomic append passed before as well.
+- **Test.** `ColdStreamsTest.aSlowStoreIsAskedForManyAtOnce`, whose listing made 1,591 calls before. `batch-fetches-heads-one-by-one` is planted.
 
 ## What an outage still stops (J59)
 

@@ -7,6 +7,7 @@ import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -18,6 +19,7 @@ import dev.hawser.api.StreamAppend;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -111,19 +113,38 @@ class ColdStreamsTest {
         long before = s.world.archive.count(FaultyStore.Fault.SLOW);
         Reply reply = s.ask(at, request);
         long calls = s.world.archive.count(FaultyStore.Fault.SLOW) - before;
-        assertTrue(!(reply instanceof Reply.Failure) && calls < 60, calls + " calls for " + reply.getClass());
+        assertTrue(!(reply instanceof Reply.Failure) && calls < (request instanceof Request.Write ? 8 : 60),
+                calls + " calls for " + reply.getClass());
     }
 
     /** Each call to the store takes a quarter of a second. */
-    @Test
-    void aSlowStoreIsAskedForManyAtOnce() {
+    @ParameterizedTest
+    @ValueSource(strings = {"listing", "atomic", "batch"})
+    void aSlowStoreIsAskedForManyAtOnce(String call) {
         playCold((s, _) -> {
             s.world.archive.set(FaultyStore.Fault.SLOW, 1);
             List<StreamAppend> parts = IntStream.range(0, Limits.APPEND_STREAMS)
                     .mapToObj(at -> new StreamAppend("invoice-" + at, 1, List.of(Event.json("e2", "", "2")))).toList();
-            assertWaitsFewTimes(s, s.leader(members(s)), new Request.Atomic(s.key, Stage.TENANT, parts));
-            assertWaitsFewTimes(s, followers(s).getFirst(),
-                    new Request.Streams(s.key, Stage.TENANT, 0, "", "invoice-2", Limits.PAGE_EVENTS));
+            assertWaitsFewTimes(s, s.leader(members(s)), switch (call) {
+                case "atomic" -> new Request.Atomic(s.key, Stage.TENANT, parts);
+                case "batch" -> new Request.Batch(s.key, Stage.TENANT, parts);
+                default -> new Request.Streams(s.key, Stage.TENANT, 0, "", "invoice-2", Limits.PAGE_EVENTS);
+            });
+        });
+    }
+
+    /** The filter that stands for the cold heads is wrong about one name in a thousand. */
+    @Test
+    void inAnOutageAFewNewStreamsCannotBeBegun() {
+        playCold((s, _) -> {
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            Machine leader = s.leader(members(s));
+            Reply refused = IntStream.range(0, 2 * STREAMS)
+                    .mapToObj(at -> new StreamAppend("new-" + at, 0, List.of(Event.json("e1", "", "1"))))
+                    .gather(Gatherers.windowFixed(Limits.APPEND_STREAMS))
+                    .map(appends -> s.ask(leader, new Request.Atomic(s.key, Stage.TENANT, appends)))
+                    .filter(Reply.Failure.class::isInstance).findFirst().orElse(null);
+            KnownBug.shows("this needs the archive", () -> assertNull(refused));
         });
     }
 
