@@ -6,7 +6,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.PurgeProgress;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.time.Duration;
@@ -110,7 +110,7 @@ public final class Wipes {
     }
 
     /** Offers the record to each member in turn, of which only the leader takes it. Throws a lasting refusal, or else the last. */
-    public static void record(HawserClient client, int shard, List<Integer> members, PurgeRecord record,
+    public static void record(HawserClient client, int shard, List<Integer> members, Ruling record,
             EraseOrder order) {
         byte[] body = order.write(record.write(Shards.write(shard, new WireWriter()))).toBytes();
         for (Iterator<Integer> nodes = members.iterator();;) {

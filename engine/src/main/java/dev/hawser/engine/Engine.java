@@ -65,8 +65,8 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.PurgeProgress;
-import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.RulesInForce;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.LostDisk;
 import dev.hawser.protocol.quorum.Vouch;
@@ -367,7 +367,7 @@ public final class Engine {
         return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, voidThrough, result));
     }
 
-    public CompletableFuture<Void> commitPurge(int shard, PurgeRecord record, EraseOrder order) {
+    public CompletableFuture<Void> commitPurge(int shard, Ruling record, EraseOrder order) {
         return atReplica(shard, (hosted, done) -> purgeLog.commit(hosted, record, order, done));
     }
 

@@ -1,6 +1,8 @@
 package dev.hawser.archive.purge;
 
+import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedTenants;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
@@ -13,18 +15,21 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeRecord;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -67,8 +72,12 @@ public final class Purge {
     private final long id;
     private final NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
     private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
-    /** The shards whose lost histories may have events of a tenant that the directory has lost, and that has been created again elsewhere. */
+    /** The shards that may have events of a tenant that the directory has lost, and that has been created again. */
     private final Set<Integer> doubtful = ConcurrentHashMap.newKeySet();
+    /** Those of them whose own history has such events. */
+    private final Set<Integer> withLostTenants = ConcurrentHashMap.newKeySet();
+    /** Why each such tenant's events are kept. */
+    private final NavigableSet<String> lostTenants = new ConcurrentSkipListSet<>();
     private final Map<Integer, PurgeRecord> gone = new ConcurrentSkipListMap<>();
     private final AtomicLong rewritten = new AtomicLong();
     private final AtomicLong deleted = new AtomicLong();
@@ -85,16 +94,30 @@ public final class Purge {
     public Result run(Set<Integer> all) throws IOException, InterruptedException {
         PurgeSite.Archived first = site.archive(PurgeSite.Cut.NO_MORE, all);
         Start start = Start.of(first.directory());
-        Set<Integer> removing = shardsWhere(first, base -> base.rulings().lastRemoval() > 0);
+        Set<Integer> removing = new ConcurrentSkipListSet<>(
+                shardsWhere(first, base -> base.rulings().lastRemoval() > 0));
         if (removing.isEmpty()) {
             return result(0, null, false);
         }
         site.probe();
+        Set<Integer> withRemovals = Set.copyOf(removing);
+        Predicate<Id128> isUnknown = isUnknown(first.directory());
+        doubtful.addAll(first.byShard().keySet());
+        forEach(first.byShard().keySet(), shard -> {
+            if (removeLostTenants(start, first, shard, isUnknown, withRemovals)) {
+                removing.add(shard);
+                withLostTenants.add(shard);
+            } else {
+                doubtful.remove(shard);
+            }
+        });
         // From then on no mark counts by itself, so a forged one cannot stop the repair that a wipe may need.
         forEach(shardsWhere(first, base -> removing.contains(base.shard()) && !base.rulings().hasPurges()),
                 shard -> commit(start, shard, ShardPurge.begun(base(first, shard), 0, start.place)));
-        if (!problems.isEmpty()) {
-            return result(removing.size(), null, false);
+        int shards = removing.size();
+        removing.removeAll(problems.keySet());
+        if (removing.isEmpty()) {
+            return result(shards, null, false);
         }
 
         NavigableMap<Integer, Long> through = new TreeMap<>();
@@ -106,7 +129,7 @@ public final class Purge {
         if (!unwiped.busy().isEmpty()) {
             // It may be keeping the last sound copy of a volume, which it can write again only until the store is purged.
             nodesLeft.putAll(unwiped.busy());
-            return result(removing.size(), null, false);
+            return result(shards, null, false);
         }
         nodesLeft.putAll(unwiped.all());
         // What a deposed leader is still uploading must be in the listing.
@@ -116,12 +139,43 @@ public final class Purge {
             purgeStore(start, round, through);
         }
 
-        String withheld = withheld(start);
+        String withheld = lostTenants.isEmpty() ? withheld(start) : lostTenants.first();
         if (withheld == null && nodesLeft.isEmpty() && doubtful.isEmpty() && !gone.isEmpty()) {
             forEach(gone.keySet(), shard -> commit(start, shard, Objects.requireNonNull(gone.get(shard))));
             site.archive(PurgeSite.Cut.A_VOLUME, Set.copyOf(gone.keySet()));
         }
-        return result(removing.size(), withheld, true);
+        return result(shards, withheld, true);
+    }
+
+    /**
+     * A tenant that a recovery of the directory lost may have been created again, and given the same events. No removal of that one
+     * covers the first one's. Returns whether the shard has deleted such a tenant, and has yet to say that it is gone.
+     */
+    private boolean removeLostTenants(Start start, PurgeSite.Archived archived, int shard, Predicate<Id128> isUnknown,
+            Set<Integer> withRemovals) throws InterruptedException {
+        Base base = base(archived, shard);
+        ArchivedTenants tenants = new ArchivedTenants(start.cluster, base,
+                new PageReader(shard, new ShardObjects(store, start.cluster, shard), PageReader.cacheForScans(1)));
+        boolean isDue = false;
+        for (Id128 lost : tenants.ids().stream().filter(isUnknown).toList()) {
+            if (base.rulings().isDeleted(lost)) {
+                isDue |= base.rulings().of(lost).getLast().index() > base.rulings()
+                        .purgedThrough(PurgeRecord.Stage.GONE);
+                continue;
+            }
+            Tenant heir = archived.directory().tenant(tenants.name(lost));
+            if (heir != null && start.hasRecords && heir.shards().shards().stream().anyMatch(withRemovals::contains)) {
+                String refusal = dropsLostHistory
+                        ? site.commit(shard, PurgeOrders.ofLostTenant(lost, heir.name()))
+                        : "--drop-lost-history deletes them";
+                isDue |= refusal == null;
+                if (refusal != null) {
+                    lostTenants.add("shard " + shard + " has the events of an earlier tenant " + heir.name()
+                            + ", which a recovery gave up; " + refusal);
+                }
+            }
+        }
+        return isDue;
     }
 
     private void purgeStore(Start start, List<Integer> shards, Map<Integer, Long> through)
@@ -137,7 +191,7 @@ public final class Purge {
         forEach(listed.keySet(), shard -> {
             long swept = Objects.requireNonNull(through.get(shard));
             ShardPurge.Planned plan = Objects.requireNonNull(listed.get(shard)).plan(base(newest, shard), swept);
-            if (!plan.strays.mayHaveEventsOf(isUnknown(newest.directory()))) {
+            if (!withLostTenants.contains(shard) && !plan.strays.mayHaveEventsOf(isUnknown(newest.directory()))) {
                 doubtful.remove(shard);
             }
             if (swept > 0 || doubtful.contains(shard) || !plan.strays.mayBeLostHistory()) {

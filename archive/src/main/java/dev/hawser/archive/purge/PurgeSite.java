@@ -3,7 +3,7 @@ package dev.hawser.archive.purge;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
@@ -41,7 +41,7 @@ public interface PurgeSite {
 
     /** Returns why it may not have been committed, or null. */
     @Nullable
-    String commit(int shard, PurgeRecord record) throws InterruptedException;
+    String commit(int shard, Ruling record) throws InterruptedException;
 
     /** By all that the shard had committed before the call. It throws {@link StoreException} if it cannot tell. */
     long begunThrough(int shard);

@@ -6,6 +6,7 @@ import dev.hawser.protocol.ids.Id128;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of a shard's tables. A stream's rows lie together, so a busy stream needs few pages in the cache. */
 final class Keys {
@@ -85,6 +86,12 @@ final class Keys {
 
     static String streamOf(byte[] nameKey) {
         return new String(nameKey, STREAM_END, nameKey.length - STREAM_END, StandardCharsets.UTF_8);
+    }
+
+    /** Null unless it is a key from {@link #tenant}. */
+    static @Nullable Id128 tenantOf(byte[] key) {
+        ByteBuffer bytes = ByteBuffer.wrap(key);
+        return bytes.get() == TENANT ? new Id128(bytes.getLong(), bytes.getLong()) : null;
     }
 
     static boolean isHead(byte[] key) {

@@ -27,8 +27,9 @@ import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeProgress;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -60,7 +61,7 @@ public final class ArchivePurge extends AdminCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
     private int seconds;
 
-    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
+    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
     private boolean dropsLostHistory;
 
     @Mixin
@@ -168,12 +169,12 @@ public final class ArchivePurge extends AdminCommand {
         }
 
         @Override
-        public @Nullable String commit(int shard, PurgeRecord record) throws InterruptedException {
+        public @Nullable String commit(int shard, Ruling record) throws InterruptedException {
             Key key = Key.parse(admin.profile().key());
             if (key == null) {
                 return "this profile's key cannot sign; make a new one with `hawser credential create --admin`";
             }
-            EraseOrder order = record.signed(key, admin.cluster(), shard);
+            EraseOrder order = PurgeOrders.sign(record, key, admin.cluster(), shard);
             Deadline deadline = deadline();
             while (true) {
                 try {

@@ -14,7 +14,9 @@ import dev.hawser.directory.topology.Era;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
@@ -47,12 +49,15 @@ final class Objections {
 
     Reply.@Nullable Failure to(Ruling ruling, @Nullable EraseOrder order) {
         Tenant tenant = directory.tenant(ruling.tenant());
+        String lost = PurgeOrders.lostName(ruling);
         if (directory.level() < Build.FOURTH_LEVEL) {
             return NOT_ORDERED;
         } else if (ruling instanceof TimeMark mark) {
             return isTrue(mark) ? null : OTHER_TIME;
         } else if (ruling instanceof PurgeRecord record) {
-            return to(record, order);
+            return isAdmins(record, order) ? to(record) : NOT_ORDERED;
+        } else if (lost != null) {
+            return isAdmins(ruling, order) ? toLossOf(ruling.tenantId(), lost) : NOT_ORDERED;
         } else if (tenant == null || !tenant.id().equals(ruling.tenantId()) || !tenant.shards().contains(shard.id)) {
             return NOT_ORDERED;
         }
@@ -67,17 +72,32 @@ final class Objections {
         return ordered ? null : NOT_ORDERED;
     }
 
-    /** Only the admin knows whether it is true. Its signature is of no use in another history, or at another place. */
-    private Reply.@Nullable Failure to(PurgeRecord record, @Nullable EraseOrder order) {
-        Credential signer = order == null
+    private boolean isAdmins(Ruling ruling, @Nullable EraseOrder order) {
+        Credential signer = order == null || directory.level() < Build.FIFTH_LEVEL
                 ? null
-                : directory.signer(order.name(),
-                        WireReader.whole(record.digest(order, directory.cluster(), shard.id), Hash::read),
+                : directory.signer(order.name(), PurgeOrders.digest(ruling, order, directory.cluster(), shard.id),
                         order.signature(), nowMillis);
-        boolean isGone = record.stage() == PurgeRecord.Stage.GONE;
-        if (directory.level() < Build.FIFTH_LEVEL || signer == null || !signer.admin()) {
+        return signer != null && signer.admin();
+    }
+
+    /** No order can name a lost tenant's own hold. That lasts until one has been released from the tenant which took its name. */
+    private Reply.@Nullable Failure toLossOf(Id128 id, String name) {
+        TenantRules heir = directory.rules().of(name);
+        if (directory.tenants().stream().anyMatch(tenant -> tenant.id().equals(id))) {
             return NOT_ORDERED;
-        } else if (record.era() != directory.eras().term() >>> Era.TERM_BITS
+        } else if (!heir.holds().isEmpty()) {
+            return Reply.Failure.of(ErrorCode.HELD, "there is a hold on tenant " + name);
+        }
+        return heir.released().isEmpty() && rulings.of(id).stream().anyMatch(each -> each.ruling() instanceof Hold)
+                ? Reply.Failure.of(ErrorCode.HELD,
+                        "the lost tenant had a hold; to end it, add a hold to tenant " + name + " and release that")
+                : null;
+    }
+
+    /** Only the admin knows whether it is true. Its signature is of no use in another history, or at another place. */
+    private Reply.@Nullable Failure to(PurgeRecord record) {
+        boolean isGone = record.stage() == PurgeRecord.Stage.GONE;
+        if (record.era() != directory.eras().term() >>> Era.TERM_BITS
                 || !record.history().equals(shard.replica.log().committedHistory().id())) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the shard has been recovered since the purge began");
         } else if (!record.place().equals(directory.archivePlace()) || (isGone && directory.isArchiveMoving())) {

@@ -7,8 +7,10 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,11 +18,14 @@ import java.util.function.Consumer;
 /** Commits and reads a shard's {@link PurgeRecord}s. Each result may fail with {@link RequestRefusedException}. On the loop. */
 public record PurgeLog(Loop loop, Approvals approvals) {
     /** Only a leader can. After a failure it may commit all the same, and a repeat does no harm. */
-    public void commit(HostedShard shard, PurgeRecord record, EraseOrder order, CompletableFuture<Void> done) {
+    public void commit(HostedShard shard, Ruling record, EraseOrder order, CompletableFuture<Void> done) {
         Consumer<Reply.Failure> refuse = why -> done.completeExceptionally(new RequestRefusedException(why));
         Runnable unknown = () -> refuse.accept(shard.refusal());
         if (shard.id == Shards.DIRECTORY || !shard.replica.takesProposals()) {
             refuse.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node does not lead that shard"));
+            return;
+        } else if (!(record instanceof PurgeRecord) && PurgeOrders.lostName(record) == null) {
+            refuse.accept(Reply.Failure.of(ErrorCode.BAD_REQUEST, "no purge needs that ruling"));
             return;
         }
         approvals.propose(shard, record, order,

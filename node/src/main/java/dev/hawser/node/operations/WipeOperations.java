@@ -11,7 +11,7 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.archive.LocalWipe;
 import dev.hawser.node.config.SetAsideFolder;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.wire.WireReader;
@@ -82,7 +82,7 @@ record WipeOperations(Engine engine, Path data) {
     private Reply record(WireReader in) throws InterruptedException {
         int shard = Shards.read(in);
         requireShards(List.of(shard));
-        ProofOperations.fromMajority(shard, engine.commitPurge(shard, PurgeRecord.read(in), EraseOrder.read(in)));
+        ProofOperations.fromMajority(shard, engine.commitPurge(shard, Ruling.read(in), EraseOrder.read(in)));
         return new Reply.Result(new byte[0]);
     }
 

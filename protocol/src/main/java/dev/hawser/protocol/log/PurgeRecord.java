@@ -1,10 +1,6 @@
 package dev.hawser.protocol.log;
 
-import dev.hawser.api.EraseOrder;
-import dev.hawser.api.Key;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -33,17 +29,6 @@ public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash
         GONE
     }
 
-    /** What an admin's key signs. */
-    public byte[] digest(EraseOrder order, Hash cluster, int shard) {
-        return order.digestOfPurge(write(Shards.write(shard, cluster.write(new WireWriter()))).toBytes());
-    }
-
-    public EraseOrder signed(Key key, Hash cluster, int shard) {
-        EraseOrder blank = EraseOrder.blank(key, 0);
-        return new EraseOrder(blank.name(), blank.timeMillis(),
-                SigningKey.fromSeed(key.seed()).sign(WireReader.whole(digest(blank, cluster, shard), Hash::read)));
-    }
-
     @Override
     public Id128 tenantId() {
         return OWNER;
@@ -58,11 +43,6 @@ public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash
     public WireWriter write(WireWriter out) {
         return manifest.write(
                 place.write(base.write(history.write(out.u8(KIND).u8(stage.ordinal()).number(era)).number(swept))));
-    }
-
-    public static PurgeRecord read(WireReader in) {
-        WireReader.require(in.u8() == KIND, "not a purge's record");
-        return readFields(in);
     }
 
     static PurgeRecord readFields(WireReader in) {

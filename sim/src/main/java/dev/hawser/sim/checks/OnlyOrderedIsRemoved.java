@@ -107,7 +107,7 @@ final class OnlyOrderedIsRemoved extends Check {
             case Removal removal -> switch (removal.scope()) {
                 case STREAM -> erasures.contains(List.of(removal.tenant(), removal.name()));
                 case PREFIX -> shortestMillis.containsKey(List.of(removal.tenant(), removal.name()));
-                case TENANT -> rules.isDeleted();
+                case TENANT -> rules.isDeleted() || world.purgeOrders.contains(removal);
             };
             case Hold hold -> rules.released().contains(hold.id())
                     || (hold.held() && rules.holds().stream().anyMatch(held -> held.id().equals(hold.id())));

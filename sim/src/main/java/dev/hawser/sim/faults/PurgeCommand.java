@@ -20,7 +20,8 @@ import dev.hawser.engine.archive.Archiver;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.PurgeOrders;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Strand;
@@ -203,10 +204,11 @@ public final class PurgeCommand implements PurgeSite {
     }
 
     @Override
-    public @Nullable String commit(int shard, PurgeRecord record) {
-        pace.before(this, "commit " + record.stage());
+    public @Nullable String commit(int shard, Ruling record) {
+        pace.before(this, "commit " + record);
         world.purgeOrders.add(record);
-        EraseOrder order = record.signed(Objects.requireNonNull(Key.parse(world.keys.adminKey())), world.cluster(),
+        EraseOrder order = PurgeOrders.sign(record, Objects.requireNonNull(Key.parse(world.keys.adminKey())),
+                world.cluster(),
                 shard);
         return askAny(engine -> engine.commitPurge(shard, record, order)) == null ? "no leader commits it" : null;
     }

@@ -13,7 +13,7 @@ import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.restore.Restored;
 import dev.hawser.restore.Seed;
 import dev.hawser.storage.StoreSettings;
@@ -48,7 +48,7 @@ public final class World {
     public final Network network;
     public final History history;
     /** What admins have signed. */
-    public final Set<PurgeRecord> purgeOrders = new HashSet<>();
+    public final Set<Ruling> purgeOrders = new HashSet<>();
     /** For the nodes that start from now on. */
     public long localRetentionBytes;
     /** The store that every node reaches, once the directory names an archive. */

@@ -26,8 +26,10 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Ruling;
 import dev.hawser.sim.faults.PurgeCommand;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
@@ -88,6 +90,7 @@ class PurgeRecordsTest {
                     new PurgeRecord(PurgeRecord.Stage.GONE, 0, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO))) {
                 assertFalse(commits(s, record, admin), record::toString);
             }
+            assertFalse(commits(s, PurgeOrders.ofLostTenant(new Removing(s).tenant().id(), Stage.TENANT), admin));
             s.world.purgeOrders.add(sound);
             assertTrue(commits(s, sound, admin));
         });
@@ -224,7 +227,11 @@ class PurgeRecordsTest {
 
     /** Returns why it did not exit with 0, or null. */
     static String purge(Stage s, PurgeCommand.Pace pace) {
-        PurgeCommand command = new PurgeCommand(s.world, false, pace, () -> {});
+        return purge(s, false, pace);
+    }
+
+    static String purge(Stage s, boolean dropsLostHistory, PurgeCommand.Pace pace) {
+        PurgeCommand command = new PurgeCommand(s.world, dropsLostHistory, pace, () -> {});
         s.within(300 * SECOND, "the purge ends", command::hasEnded);
         return command.trouble();
     }
@@ -242,9 +249,9 @@ class PurgeRecordsTest {
         return answer.join();
     }
 
-    private static boolean commits(Stage s, PurgeRecord record, String key) {
+    private static boolean commits(Stage s, Ruling record, String key) {
         CompletableFuture<Void> done = s.leader(s.nodes).boot().engine().commitPurge(0, record,
-                record.signed(Key.parse(key), s.world.cluster(), 0));
+                PurgeOrders.sign(record, Key.parse(key), s.world.cluster(), 0));
         s.until("it answers", done::isDone);
         return !done.isCompletedExceptionally();
     }

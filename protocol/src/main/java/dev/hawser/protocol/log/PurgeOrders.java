@@ -1,0 +1,43 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.api.EraseOrder;
+import dev.hawser.api.Key;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** An admin's signature on a ruling that a purge needs: a {@link PurgeRecord}, or the deletion of a tenant that the directory has lost. */
+public final class PurgeOrders {
+    private static final String LOST = " (lost)";
+
+    private PurgeOrders() {}
+
+    /** No tenant can have its name, so no reader takes it for the deletion of the one that has taken the lost one's. */
+    public static Removal ofLostTenant(Id128 id, String name) {
+        return Removal.ofTenant(id, name + LOST, "archive purge");
+    }
+
+    /** The name that the tenant had, or null if the ruling is not such a deletion. */
+    public static @Nullable String lostName(Ruling ruling) {
+        String name = ruling.tenant();
+        return ruling instanceof Removal removal && removal.scope() == Removal.Scope.TENANT && name.endsWith(LOST)
+                ? name.substring(0, name.length() - LOST.length())
+                : null;
+    }
+
+    public static Hash digest(Ruling ruling, EraseOrder order, Hash cluster, int shard) {
+        return WireReader.whole(
+                order.digestOfPurge(ruling.write(Shards.write(shard, cluster.write(new WireWriter()))).toBytes()),
+                Hash::read);
+    }
+
+    public static EraseOrder sign(Ruling ruling, Key key, Hash cluster, int shard) {
+        EraseOrder blank = EraseOrder.blank(key, 0);
+        return new EraseOrder(blank.name(), blank.timeMillis(),
+                SigningKey.fromSeed(key.seed()).sign(digest(ruling, blank, cluster, shard)));
+    }
+}
