@@ -22,7 +22,8 @@ could then never move its directory. For the same reason the commands do not wai
 `MembershipTest` looked into the store to wait for the deltas; it now goes by `status` alone.
 
 **Cost.** One field at the end of a node's status. A restarted node is `catching_up` until it has read its own deltas.
-**Left.** A sole holder that is still reading its own deltas after a restart looks like a node that lacks them, and so could be removed in that moment.
+**Mended later (J82).** A sole holder that was still reading its own deltas after a restart looked like a node that lacks them, and so could be removed in that moment. Its status now says that it is
+still looking, in one more field, and it counts as a possible holder. The same test of `ClusterDiagnosisTest` failed without that. A node of an earlier release does not say.
 
 ## The same test had a second cause, in itself
 

@@ -7,4 +7,4 @@
 - **Not chosen.** To end the call with the late refusal. Another node still has the request then, so an append could only be called unknown.
 - **Test.** `OutcomeTest.aRefusalThatEveryNodeIsSlowToGiveReachesTheCaller`.
 - **Cost.** After such a refusal, a node that answers pings and sits on the call is left later.
-- **Left.** A lookup needs the refusals of a majority of the directory, one after another. By reading, with five members they outlast the default deadline once `failure-timeout` is about 7 s.
+- **No longer left.** By reading, a lookup of five members would outlast the default deadline at a `failure-timeout` of 7 s. Nodes now ask by a quorum read, and at 10 s three lookups were each refused within 0.8 s.

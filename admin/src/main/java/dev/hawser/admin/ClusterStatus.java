@@ -160,14 +160,20 @@ public final class ClusterStatus {
         return reports.values().stream().filter(NodeStatus::damaged).map(NodeStatus::node).toList();
     }
 
-    /** The directory's members that lack some of its history, if a node that answered has it all. */
+    /** The directory's members that lack some of its history, if a node that answered may have it all. */
     public List<Integer> backfilling() {
-        return reports.values().stream().allMatch(NodeStatus::backfilling)
+        return reports.keySet().stream().allMatch(this::lacksHistory)
                 ? List.of()
                 : shard(Shards.DIRECTORY).members().stream().filter(this::isBackfilling).toList();
     }
 
-    boolean isBackfilling(int node) {
+    /** A node that has just started does not know yet. */
+    boolean lacksHistory(int node) {
+        NodeStatus report = reports.get(node);
+        return report != null && report.backfilling() && !report.scanningDeltas();
+    }
+
+    private boolean isBackfilling(int node) {
         NodeStatus report = reports.get(node);
         return report != null && report.backfilling();
     }

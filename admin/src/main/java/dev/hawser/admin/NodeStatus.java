@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param traffic null if its release does not say
  * @param awaitingArchive the shards for which it has restarted, and waits for an answer from the archive's store
  * @param cutOffFromDirectory whether it has long had no way to the directory's leader
+ * @param scanningDeltas whether it is backfilling from its own disk, and so may well have all of that history
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
@@ -37,7 +38,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
         long copiedPerSecond, @Nullable NodeArchive archive, boolean backfilling,
         List<ReplicaStatus> formerReplicas, @Nullable NodeTraffic traffic, NodeHistories histories,
-        List<PositionLag> lags, KeptLogs kept, List<Integer> awaitingArchive, boolean cutOffFromDirectory) {
+        List<PositionLag> lags, KeptLogs kept, List<Integer> awaitingArchive, boolean cutOffFromDirectory,
+        boolean scanningDeltas) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -63,7 +65,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
                 .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write);
         return kept.write(histories.write(out).list(lags, PositionLag::write)).list(awaitingArchive, Shards::write)
-                .bool(cutOffFromDirectory).toBytes();
+                .bool(cutOffFromDirectory).bool(scanningDeltas).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
@@ -78,7 +80,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE,
                 in.hasMore() ? in.list(MANY, PositionLag::read) : List.of(),
                 in.hasMore() ? KeptLogs.read(in) : KeptLogs.NONE,
-                in.hasMore() ? in.list(MANY, Shards::read) : List.of(), in.hasMore() && in.bool());
+                in.hasMore() ? in.list(MANY, Shards::read) : List.of(), in.hasMore() && in.bool(),
+                in.hasMore() && in.bool());
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

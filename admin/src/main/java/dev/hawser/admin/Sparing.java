@@ -138,7 +138,7 @@ public final class Sparing {
     /** Any node may be the last that has the directory's early deltas, until most of the directory's members do. */
     private boolean historyNeedsThem() {
         Set<Integer> uncounted = new TreeSet<>(status.backfilling());
-        if (uncounted.isEmpty() || nodes.stream().allMatch(status::isBackfilling)) {
+        if (uncounted.isEmpty() || nodes.stream().allMatch(status::lacksHistory)) {
             return false;
         }
         uncounted.addAll(nodes);

@@ -36,7 +36,7 @@ class ArchiveSummaryTest {
         return new NodeStatus(node, 1, 1, 0, node, 0, 0, false, List.of(), Map.of(), Map.of(), List.of(),
                 List.of(replica), new NodeVersion("dev", 1, 1), false, null, 0,
                 new NodeArchive(1, 0, ArchiveLocation.folder("/archive"), 0, 0, "", List.of(measured)), false,
-                List.of(), null, NodeHistories.NONE, List.of(), KeptLogs.NONE, List.of(), false);
+                List.of(), null, NodeHistories.NONE, List.of(), KeptLogs.NONE, List.of(), false, false);
     }
 
     private static ArchiveSummary summary(Map<Integer, NodeStatus> reports) {

@@ -50,6 +50,7 @@ class ClusterDiagnosisTest {
     private final Set<Integer> stuck = new HashSet<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final Set<Integer> backfilling = new HashSet<>();
+    private final Set<Integer> scanning = new HashSet<>();
     /** Running, and out of the reach of clients. */
     private final Set<Integer> blocked = new HashSet<>();
     /** Running, and out of the reach of the other nodes. */
@@ -95,7 +96,8 @@ class ClusterDiagnosisTest {
                     new NodeFitness(stuck.contains(node.id()) ? "down" : "preferred", "", 50, 0),
                     copiedPerSecond, null, backfilling.contains(node.id()), List.of(), null,
                     histories.getOrDefault(node.id(), NodeHistories.NONE), List.of(), KeptLogs.NONE,
-                    awaitingArchive.contains(node.id()) ? List.of(0) : List.of(), withoutDirectory.contains(node.id()));
+                    awaitingArchive.contains(node.id()) ? List.of(0) : List.of(), withoutDirectory.contains(node.id()),
+                    scanning.contains(node.id()));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -268,6 +270,11 @@ class ClusterDiagnosisTest {
 
         backfilling.addAll(members);
         assertEquals(List.of(Shards.DIRECTORY), status().shardsNeeding(Set.of(outsider)));
+
+        IntStream.rangeClosed(1, 7).forEach(backfilling::add);
+        assertEquals(List.of(), status().shardsNeeding(Set.of(outsider)), "nobody has it");
+        scanning.add(outsider);
+        assertEquals(List.of(Shards.DIRECTORY), status().shardsNeeding(Set.of(outsider)), "it has just restarted");
     }
 
     @Test

@@ -24,13 +24,14 @@ import java.util.List;
  * @param formerReplicas what it still keeps of shards that have moved away
  * @param lossAccepted whether an operator has accepted the loss of its disk, and it has yet to catch up
  * @param cutOffFromDirectory whether it has long had no way to the directory's leader
+ * @param scanningDeltas whether it is backfilling from its own disk, and so may well have all of that history
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean backfilling,
         boolean clientPortUnreachable, List<ReplicaReport> replicas,
         List<Rejected> rejected,
         List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond,
-        List<ReplicaReport> formerReplicas, boolean lossAccepted, boolean cutOffFromDirectory) {
+        List<ReplicaReport> formerReplicas, boolean lossAccepted, boolean cutOffFromDirectory, boolean scanningDeltas) {
     /**
      * One replica, the directory's included.
      *

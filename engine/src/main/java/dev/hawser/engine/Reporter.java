@@ -46,7 +46,8 @@ record Reporter(Loop loop, ShardTable hosted, ReplicaHost host, FormerReplicas f
                 failureDetector.clientAccess().isUnreachable(), replicas, rejected, alarms(replicas),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
                 failureDetector.room(loop.self()), copyMeter.gainedPerSecond(),
-                former.all().stream().map(this::report).toList(), lossAccepted, directoryReporter.isCutOff());
+                former.all().stream().map(this::report).toList(), lossAccepted, directoryReporter.isCutOff(),
+                sync.isScanningDeltas());
     }
 
     /** A node hands over only if its peers are far quicker, and only once it can, so its verdict may not tell of this. */

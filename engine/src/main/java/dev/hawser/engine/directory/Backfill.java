@@ -26,6 +26,7 @@ final class Backfill {
     private final long base;
     private final int notes;
     private int nextNote;
+    private int notesRead;
     /** The stored deltas have no gap up to this index. */
     private volatile long through;
     private boolean working;
@@ -48,6 +49,11 @@ final class Backfill {
         return through >= base;
     }
 
+    /** Whether its own store may yet turn out to have them. */
+    boolean isScanning() {
+        return !isDone() && notesRead < notes;
+    }
+
     void tick() {
         if (working || isDone()) {
             return;
@@ -66,6 +72,7 @@ final class Backfill {
         int to = nextNote;
         working = true;
         loop.offload(Urgency.REDUNDANCY, () -> read(from, to), found -> {
+            notesRead = to;
             found.forEach(stored::found);
             advance();
             working = false;

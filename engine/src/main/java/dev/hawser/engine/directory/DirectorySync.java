@@ -87,6 +87,11 @@ public final class DirectorySync {
         return backfill.isDone();
     }
 
+    /** Whether it has yet to look for some of those in its own store, as after any start. */
+    public boolean isScanningDeltas() {
+        return backfill.isScanning();
+    }
+
     /** The history that the copy is in. It is certain only once the node {@linkplain #hasAllDeltas has all deltas}. */
     public RecoveryRecord history() {
         return stored.history();

@@ -230,7 +230,7 @@ public final class AdminOperations {
                 histories(report), node.lag().worst(isAdmin && engine.mayShowTenants()), archive.kept(),
                 report.replicas().stream().filter(NodeReport.ReplicaReport::awaitsArchive)
                         .map(NodeReport.ReplicaReport::shard).toList(),
-                report.cutOffFromDirectory());
+                report.cutOffFromDirectory(), report.scanningDeltas());
     }
 
     private static NodeHistories histories(NodeReport report) {

@@ -72,7 +72,7 @@ public record Survey(World world) {
                 new NodeVersion("", directory.build().newestLevel(), directory.level()), report.damaged(), null, 0,
                 null,
                 report.backfilling(), status(report.formerReplicas()), null, histories, List.of(), KeptLogs.NONE,
-                List.of(), report.cutOffFromDirectory());
+                List.of(), report.cutOffFromDirectory(), report.scanningDeltas());
     }
 
     private static List<ReplicaStatus> status(List<ReplicaReport> replicas) {

@@ -70,6 +70,25 @@ class DirectoryFromBaseTest {
         });
     }
 
+    @Test
+    void aNodeThatLooksForThemOnItsOwnDiskSaysThatItMayHaveThem() {
+        Stage.play(THREE_OF_SIX, s -> {
+            grow(s, 32);
+            s.run(SECOND);
+            s.a.kill();
+            s.isolate(s.a);
+            s.a.start();
+            assertTrue(s.report(s.a).scanningDeltas());
+            s.run(SECOND);
+            assertFalse(s.report(s.a).scanningDeltas());
+
+            s.a.wipe();
+            s.a.start();
+            s.run(SECOND);
+            assertTrue(s.report(s.a).backfilling() && !s.report(s.a).scanningDeltas());
+        });
+    }
+
     private static boolean isBackfilling(Stage s, Machine machine) {
         var report = machine.boot().engine().report();
         s.until("it reports", report::isDone);

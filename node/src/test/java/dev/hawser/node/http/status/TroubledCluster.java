@@ -88,6 +88,6 @@ final class TroubledCluster {
                         new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
                         node == 77 ? 45 : 0),
                 NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3))), KeptLogs.NONE,
-                List.of(), false);
+                List.of(), false, false);
     }
 }
