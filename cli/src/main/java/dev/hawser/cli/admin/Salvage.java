@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -352,7 +353,7 @@ final class Salvage {
         Map<Integer, List<RecoveryRecord>> archived = archived(shards);
         Map<Integer, Long> ends = skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
         if (consent.dryRun || shards.isEmpty()) {
-            plans.forEach(plan -> report.accept(Step.of(plan, ends, null)));
+            report(plans, ends, null);
             return;
         }
         // A node that falls silent meanwhile must fail the halt, and not drop out of the choice.
@@ -382,7 +383,19 @@ final class Salvage {
         }
         calls.found(command, nodes, List.copyOf(records.keySet()));
         made.addAll(records.keySet());
-        records.values().forEach(plan -> report.accept(Step.of(plan, ends, RecoveryRecord.name(history))));
+        report(records.values(), ends, RecoveryRecord.name(history));
+    }
+
+    private void report(Collection<RecoveryPlan> plans, Map<Integer, Long> archivedEnds, @Nullable String name) {
+        plans.forEach(plan -> report.accept(Step.of(plan, archivedEnds, name)));
+        List<Integer> doubted = plans.stream()
+                .filter(plan -> plan.shard() != Shards.DIRECTORY
+                        && plan.chosen().commit() < plan.chosen().last().index())
+                .map(RecoveryPlan::shard).toList();
+        if (!doubted.isEmpty()) {
+            terminal.note("The last entries of " + Names.shards(doubted) + " are not known to have committed. They are"
+                    + " kept, and may hold appends whose retries were refused.");
+        }
     }
 
     /** A log with a move that the directory has lost is of no use until that is ordered again, and may then need no recovery. */
