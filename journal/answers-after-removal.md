@@ -71,4 +71,4 @@ Nothing keeps a stream's bytes, so only the removed entries can say how much wen
 | The purge counts, and leaves the total in the store. | That is only the store's word, and an interrupted purge loses it. |
 | The removal's entry carries the count. | Exact, and cheap to read. But the leader would have to read the stream from the archive before erasing it, while appends go on. It is the next thing to try. |
 | Refuse the call until a replica has counted. | It would take the appended totals, which bills rest on, away for hours. |
-| **Count a bounded part in each call.** | Chosen. It is exact for small tenants, and too high at first for large ones. A restart forgets the count. |
+| Count a bounded part in each call, and answer with that. | Chosen at first. It was too high for large tenants, and [is now refused until it is exact](bugs/e5-usage-counts-removed-events.md). |

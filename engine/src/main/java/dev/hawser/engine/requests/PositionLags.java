@@ -17,12 +17,15 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.Store;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the saved positions that an event waits for. It uses only this node's replicas, since a node may learn nothing of other
@@ -30,7 +33,7 @@ import java.util.function.Function;
  */
 public final class PositionLags {
     private static final long NOTHING_UNREAD = Long.MAX_VALUE;
-    /** Of one tenant on one shard. */
+    /** Of one tenant on one shard, in one survey. */
     private static final int MOST_POSITIONS = 1000;
     /** The first event usually decides. Other positions' saves may come before it. */
     private static final List<Integer> PAGE_LIMITS = List.of(1, 16, 256);
@@ -44,6 +47,18 @@ public final class PositionLags {
     public record Behind(String tenant, Id128 position, long unreadMillis) {}
 
     private record Keeper(Id128 tenant, int shard) {}
+
+    /**
+     * Which positions a survey takes, of a tenant that has more.
+     *
+     * @param after the name of the last one that it leaves out
+     * @param furthest the one that was furthest behind, which it takes too
+     */
+    private record Window(String after, @Nullable Id128 furthest) {
+        static final Window FIRST = new Window("", null);
+    }
+
+    private record Listing(List<Save> saves, String next) {}
 
     private record Save(Id128 position, Store.Head head) {}
 
@@ -68,6 +83,7 @@ public final class PositionLags {
     private Map<Save, Search> known = Map.of();
     /** For those whose last survey ran out, the rank of the position with which the next begins. */
     private final Map<Keeper, Integer> resumeAt = new HashMap<>();
+    private final Map<Keeper, Window> windows = new HashMap<>();
     private int furtherPages;
 
     public PositionLags(ShardsView shards, Store store) {
@@ -103,7 +119,10 @@ public final class PositionLags {
         long mostRead = EntryMeter.bytes() + MOST_BYTES;
         Keeper keeper = new Keeper(tenant.id(), shard);
         int first = Objects.requireNonNullElse(resumeAt.remove(keeper), 0);
-        List<Save> saves = read(tenant, history -> saves(history, tenant, shard), List.of());
+        Window window = windows.getOrDefault(keeper, Window.FIRST);
+        Listing listing = read(tenant, history -> list(history, tenant, shard, window),
+                new Listing(List.of(), window.after));
+        List<Save> saves = listing.saves;
         for (int turn = 0; turn < saves.size(); turn++) {
             int rank = (first + turn) % saves.size();
             Save save = saves.get(rank);
@@ -116,6 +135,11 @@ public final class PositionLags {
                         NOTHING_UNREAD);
             }
             found.put(save, search);
+        }
+        if (!resumeAt.containsKey(keeper) && !(window.after.isEmpty() && listing.next.isEmpty())) {
+            windows.put(keeper, new Window(listing.next, saves.stream()
+                    .min(Comparator.comparingLong(save -> Objects.requireNonNull(found.get(save)).unreadMillis))
+                    .map(Save::position).orElse(window.furthest)));
         }
     }
 
@@ -133,15 +157,18 @@ public final class PositionLags {
         }
     }
 
-    private static List<Save> saves(History history, Tenant tenant, int shard) {
+    private static Listing list(History history, Tenant tenant, int shard, Window window) {
+        byte[] from = window.after.isEmpty() ? POSITIONS : (window.after + "\0").getBytes(StandardCharsets.UTF_8);
         List<String> names = List.of();
         // Most tenants have no position, and many other streams.
         for (int limit = 1, last = 0; names.size() == last && last < MOST_POSITIONS; last = limit, limit *= 10) {
-            names = history.streams(shard, tenant.id(), POSITIONS, limit).stream()
+            names = history.streams(shard, tenant.id(), from, limit).stream()
                     .takeWhile(name -> name.startsWith(Limits.POSITION_PREFIX)).toList();
         }
-        return names.stream().map(name -> UnsequencedAppend.streamKey(tenant.id(), name))
-                .map(key -> new Save(key, history.head(shard, key))).toList();
+        return new Listing(Stream.concat(names.stream().map(name -> UnsequencedAppend.streamKey(tenant.id(), name)),
+                Stream.ofNullable(window.furthest)).distinct().map(key -> new Save(key, history.head(shard, key)))
+                .filter(save -> save.head.version() > 0).toList(),
+                names.size() < MOST_POSITIONS ? "" : names.getLast());
     }
 
     private long oldestUnread(History history, Tenant tenant, int shard, Save save, Search search) {

@@ -1,0 +1,81 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.engine.requests.PositionLags;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which lagging positions the nodes' surveys find. */
+class PositionLagsTest {
+    @Test
+    void oneThatComesAfterAThousandOthers() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            s.endChecks();
+            Cursor start = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
+            Cursor end = start.copy();
+            end.moveTo(Cursor.Place.after(0, new Anchor(1_000_000, Anchor.UNKNOWN)));
+            for (int hundred = 0; hundred < 10; hundred++) {
+                List<Call> calls = IntStream.range(100 * hundred, 100 * (hundred + 1))
+                        .mapToObj(i -> s.send(s.a, save(s, Stage.TENANT, "current-" + i, end))).toList();
+                calls.forEach(call -> assertInstanceOf(Reply.Appended.class, s.await(call)));
+            }
+            s.commit(s.nodes, save(s, Stage.TENANT, "stopped", start));
+
+            PositionLags lags = s.a.boot().engine().positionLags();
+            assertEquals(List.of(0, 1, 1, 1),
+                    Stream.generate(() -> lags.survey(() -> true).size()).limit(4).toList());
+        });
+    }
+
+    @Test
+    void oneWhoseEventWaitsOnAShardOfOtherNodes() {
+        Stage.play(1, Shape.plain(6, 3, 2), s -> {
+            s.operator.move(1, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.operator.createTenant("wide", 2, _ -> {});
+            s.until("the tenant exists", () -> s.world.history.directory().tenant("wide") != null);
+            s.recover();
+            s.endChecks();
+            ShardRange range = s.world.history.directory().tenant("wide").shards();
+            String name = first(range, Limits.POSITION_PREFIX, 1);
+            s.commit(s.nodes, new Request.Append(s.world.keys.adminKey(), "wide", first(range, "", 0), 0,
+                    List.of(Event.json("e", "", "1"))));
+            Machine keeper = s.nodes.stream().filter(node -> node.boot().leads(1)).findAny().orElseThrow();
+            assertInstanceOf(Reply.Appended.class, s.ask(keeper, save(s, "wide", name,
+                    Cursor.start(new Cursor.Feed(s.world.cluster().toString(), "wide", null), 2))));
+            s.run(SECOND);
+
+            KnownBug.shows("expected: <true> but was: <false>", () -> assertEquals(true, s.nodes.stream()
+                    .anyMatch(node -> !node.boot().engine().positionLags().survey(() -> true).isEmpty())));
+        });
+    }
+
+    /** A name that lies on the shard, behind that prefix. */
+    private static String first(ShardRange range, String prefix, int shard) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "n" + i)
+                .filter(name -> range.shardOf(prefix + name) == shard)
+                .findFirst().orElseThrow();
+    }
+
+    private static Request.Append save(Stage s, String tenant, String name, Cursor cursor) {
+        return new Request.Append(s.world.keys.adminKey(), tenant, Limits.POSITION_PREFIX + name, 0, List
+                .of(Event.binary("s-" + name, Limits.POSITION_TYPE,
+                        cursor.text().getBytes(StandardCharsets.US_ASCII))));
+    }
+}
