@@ -1,7 +1,6 @@
 package dev.hawser.lab.torture.load;
 
 import dev.hawser.admin.Provisioning;
-import dev.hawser.api.Anchor;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -37,8 +36,8 @@ final class Bank {
     private final Caller caller;
     private final Provisioning.NewTenant tenant;
     private final AtomicLong transfers = new AtomicLong();
-    /** By shard, the entry that the follower has reached. */
-    private final Map<Integer, Anchor> followed = new ConcurrentHashMap<>();
+    /** By shard, the index that the follower has reached. */
+    private final Map<Integer, Long> followed = new ConcurrentHashMap<>();
 
     Bank(Caller caller, Admin admin) throws InterruptedException {
         this.caller = caller;
@@ -127,7 +126,7 @@ final class Bank {
         close(restored, "after the restore", new HashMap<>());
     }
 
-    private void close(HawserClient client, String reader, Map<Integer, Anchor> reached) {
+    private void close(HawserClient client, String reader, Map<Integer, Long> reached) {
         try {
             read(client, reader, reached);
             caller.recorder.add(new Line.Closed(tenant.tenant(), reader));
@@ -136,24 +135,18 @@ final class Bank {
         }
     }
 
-    private void read(HawserClient client, String reader, Map<Integer, Anchor> reached) {
+    private void read(HawserClient client, String reader, Map<Integer, Long> reached) {
         for (int shard : tenant.shards().shards()) {
             Reply.FeedPage page;
             do {
-                Anchor seen = reached.getOrDefault(shard, Anchor.START);
                 // An odd limit would cut a transfer in two, if a page could.
-                Reply reply = client
-                        .send(new Request.Feed(tenant.key(), tenant.tenant(), null, shard, seen.index(), 99, 0, seen))
-                        .join();
-                if (reply instanceof Reply.Failure failure) {
-                    throw HawserException.of(failure);
-                }
-                page = (Reply.FeedPage) reply;
+                page = client.withKey(tenant.key()).feed(tenant.tenant(), null, shard, reached.getOrDefault(shard, 0L),
+                        99, Duration.ZERO);
                 page.events().stream()
                         .collect(Collectors.groupingBy(StoredEvent::index, TreeMap::new, Collectors.toList())).values()
                         .forEach(append -> caller.recorder.add(new Line.Posted(tenant.tenant(), reader,
                                 append.getFirst().event().id(), append.stream().map(Bank::legOf).toList())));
-                reached.put(shard, page.anchorAt(page.through()));
+                reached.put(shard, page.through());
             } while (page.more());
         }
     }
