@@ -645,7 +645,7 @@ components:
         current_version: {$ref: '#/components/schemas/Version'}
     NewEvent:
       type: object
-      description: It has exactly one of data and data_base64.
+      description: It has data or data_text, or else data_base64.
       unevaluatedProperties: false
       properties:
         id: {$ref: '#/components/schemas/Name'}

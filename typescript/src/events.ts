@@ -58,10 +58,12 @@ export function encodeEvent(event: NewEvent): string {
   return `{"id":${JSON.stringify(text("an event's id", id))},"type":${JSON.stringify(type)},${payload}${rest}${time}}`;
 }
 
-/** A node cannot tell the white space around a value from the body's own, so such a value also goes as text. */
+/** A node cannot tell the white space around a value from the body's own, so such a value goes as text. */
 function jsonField(name: string, value: unknown): string {
   const json = stringify(`an event's ${name}`, value);
-  return `"${name}":${json}${json === json.trim() ? '' : `,"${name}_text":${JSON.stringify(json)}`}`;
+  if (json === json.trim()) return `"${name}":${json}`;
+  // Large data would not fit in a body twice.
+  return `${name === 'data' ? '' : `"${name}":${json},`}"${name}_text":${JSON.stringify(json)}`;
 }
 
 function blank(tenant: string, stream: string): Record<keyof StoredEvent, unknown> {

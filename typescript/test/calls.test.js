@@ -409,4 +409,8 @@ test('white space around a value is stored and read', async (t) => {
   const { events } = await shop.read('padded');
   assert.deepEqual([events[0].dataJson, events[0].metadataJson, events[1].dataJson], [dataJson, metadataJson, '\t1 ']);
   assert.deepEqual(events[0].data, { a: 1 });
+
+  const largest = `[${'"a",'.repeat(260_000)}0]\n`;
+  await shop.append('padded', { id: 'c', data: new RawJson(largest) });
+  assert.ok((await shop.event('padded', 'c')).dataJson === largest);
 });

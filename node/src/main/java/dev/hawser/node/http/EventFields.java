@@ -53,7 +53,13 @@ final class EventFields {
             throw body.refuse("an event has both data and data_base64; send one");
         }
         byte[] data = binary != null ? binary : json;
-        if (data == null) {
+        if (data == null && dataText != null) {
+            data = dataText.getBytes(StandardCharsets.UTF_8);
+            String problem = JsonText.problem(data);
+            if (problem != null) {
+                throw body.refuse("data_text is not JSON: " + problem);
+            }
+        } else if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
         return new Event(id != null ? id : Events.newId(), type,
