@@ -199,7 +199,8 @@ final class NodeChannel implements NodeConnection.Listener {
             }
             return;
         }
-        if (!observer.maySend(this, open.node(), call)) {
+        // Asking can release an earlier attempt's answer that waited for the same lease.
+        if (!observer.maySend(this, open.node(), call) || call.done || call.lastWord != null) {
             return;
         }
         call.active = this;

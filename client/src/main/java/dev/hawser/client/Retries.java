@@ -54,6 +54,9 @@ final class Retries {
      * @param leaderSilent whether a member has just named one that does not answer here
      */
     void search(PendingCall call, boolean leaderSilent) {
+        if (call.done) {
+            return; // Nothing would end its search.
+        }
         Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call, io.nanos()));
         if (!holdBack(call)) {
             pause(call, Math.max(leaderSilent ? SILENT_LEADER_NANOS : 0,

@@ -2,7 +2,9 @@ package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.Identity;
@@ -11,6 +13,7 @@ import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
@@ -24,6 +27,7 @@ class NodeChannelTest {
     private final List<Long> pingedAt = new ArrayList<>();
     private final List<Long> overdueAt = new ArrayList<>();
     private final LastAnswer lastAnswer = new LastAnswer(0);
+    private Consumer<PendingCall> onLease = call -> {};
     private long millis;
     private long answersAt = Long.MAX_VALUE;
 
@@ -96,6 +100,35 @@ class NodeChannelTest {
         assertEquals(List.of(0L, 0L, 0L, 50L, 100L, 150L, 200L, 200L, 200L), dialledAt);
     }
 
+    /** An earlier attempt's answer waited for the same lease. */
+    @Test
+    void aCallThatEndsAsItGetsItsLeaseIsNotSent() {
+        Quiet quiet = new Quiet();
+        NodeChannel channel = new NodeChannel(1, "", any -> CompletableFuture.completedFuture(quiet), new Passes(),
+                lastAnswer, quiet, quiet);
+        onLease = call -> call.conclude(Reply.Failure.of(ErrorCode.VERSION_CONFLICT, "conflict"));
+        PendingCall call = new PendingCall(Request.Routes.KEYLESS, 0, 0, false, 0, 0, reply -> {});
+        channel.send(call);
+        assertTrue(call.done);
+        assertEquals(0, call.attempts);
+    }
+
+    @Test
+    void noAppendWaitsBehindOneThatHasEnded() {
+        Retries retries = new Retries(new Quiet(), call -> {}, () -> {});
+        PendingCall ended = append();
+        ended.conclude(Reply.Failure.of(ErrorCode.VERSION_CONFLICT, "conflict"));
+        retries.search(ended, false);
+        assertFalse(retries.holdBack(append()));
+        retries.search(append(), false);
+        assertTrue(retries.holdBack(append()));
+    }
+
+    private static PendingCall append() {
+        return new PendingCall(new Request.Append("", "t", "s", 0, ClientFixture.event("a")), 0, 0, true, 0, 0,
+                reply -> {});
+    }
+
     private final class Quiet implements Io, Io.Connection, NodeChannel.Observer {
         @Override
         public void ping() {
@@ -124,6 +157,7 @@ class NodeChannelTest {
 
         @Override
         public boolean maySend(NodeChannel channel, Identity node, PendingCall call) {
+            onLease.accept(call);
             return true;
         }
 
