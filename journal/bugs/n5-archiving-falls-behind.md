@@ -5,6 +5,7 @@
 - **Causes.** The archive's threads ran at `nice` 10, so they gave way to every program on the machine, whatever share the budget gave them. And a node took appends at any rate, whatever it could archive.
 - **Fix.** Trims, and archiving that has fallen behind, run at the node's own priority. A leader whose backlog has grown by a sixteenth of what it keeps takes appends at nine tenths of the rate at which it archives, and raises an alarm (`ArchivePace`).
   Callers wait their turns, and are then shed as in any overload. A backlog that gathered in an outage slows nothing while it shrinks.
-- **Tests.** `ArchivePaceTest`; planted as `appends-outrun-the-archive`. The threads' priority has no test in CI.
+- **The index.** `Retention` counted only the log and the heads, though the index of small events is larger than their log. It now takes its room from the log, under `local-retention` and under 70% of the disk (`RetentionTest`).
+- **Tests.** `ArchivePaceTest`; planted as `appends-outrun-the-archive`. The threads' priority has no test in CI. In the run that showed the bug, the lag now stays under 140 MiB, and no probe is refused.
 - **Cost.** A node's lasting rate is now that of its archiving. On a full core, trims compete with callers, in slices of 10 ms. Neither was measured.
 - **Limits.** The pace is never under 256 KiB a second, and ends after 20 s without a volume, so a store that is slower than about 1 MB a second counts as down. A member whose trims fall behind does not slow its leaders.

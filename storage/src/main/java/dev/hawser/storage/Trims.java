@@ -33,6 +33,9 @@ public interface Trims {
 
     long logBytes();
 
+    /** Of the files that index the log. */
+    long indexBytes();
+
     /** Whether the log may use the room that is kept for getting entries archived, once it has no other. */
     void openArchiveReserve(boolean open);
 

@@ -14,8 +14,11 @@ import java.util.concurrent.TimeUnit;
  */
 record Retention(long bytes, long sinceMillis) {
     private static final long KEPT_MILLIS = TimeUnit.DAYS.toMillis(3);
-    /** With its index, that much log fills the disk to about 70%. */
     private static final double KEPT_SHARE = 0.65;
+    /** Of the log and its index together. The index of small events is larger than their log. */
+    private static final double FULL_SHARE = 0.7;
+    /** The log keeps this part of {@code local-retention}, since the index holds trimmed rows for a while. */
+    private static final int LEAST_PARTS = 4;
     /** The log passes this only while some shards' archiving is behind. The others then keep less, and at 88% nothing. */
     private static final double CROWDED_SHARE = 0.75;
     private static final int GIVEN_UP_FOR_EXCESS = 5;
@@ -25,16 +28,24 @@ record Retention(long bytes, long sinceMillis) {
     private static final int LONGEST_STEP = 4;
 
     static Retention of(Loop loop, HeadsBudget heads) throws IOException {
-        long room = mostKept(loop.store.trims().roomBytes(), loop.store.trims().logBytes());
+        Trims trims = loop.store.trims();
+        long index = trims.indexBytes();
+        long room = mostKept(trims.roomBytes(), trims.logBytes(), index);
         long chosen = loop.settings.localRetentionBytes();
         return chosen > 0
-                ? new Retention(Math.min(heads.leftOf(chosen), room), 0)
+                ? new Retention(Math.min(leftOf(heads.leftOf(chosen), index), room), 0)
                 : new Retention(room, loop.platform.wallMillis() - KEPT_MILLIS);
     }
 
-    static long mostKept(long roomBytes, long logBytes) {
+    static long leftOf(long bytes, long indexBytes) {
+        return Math.max(Math.ceilDiv(bytes, LEAST_PARTS), bytes - indexBytes);
+    }
+
+    /** @param roomBytes the log and the free space */
+    static long mostKept(long roomBytes, long logBytes, long indexBytes) {
+        double kept = Math.min(KEPT_SHARE * roomBytes, FULL_SHARE * ((double) roomBytes + indexBytes) - indexBytes);
         double excess = Math.max(0, logBytes - CROWDED_SHARE * roomBytes);
-        return (long) Math.max(0, KEPT_SHARE * roomBytes - GIVEN_UP_FOR_EXCESS * excess);
+        return (long) Math.max(0, kept - GIVEN_UP_FOR_EXCESS * excess);
     }
 
     /**

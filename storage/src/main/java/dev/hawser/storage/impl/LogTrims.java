@@ -99,6 +99,11 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
         return logBytes(files);
     }
 
+    @Override
+    public long indexBytes() {
+        return reader.indexBytes();
+    }
+
     private static long logBytes(LogFiles files) {
         return files.segments().stream().mapToLong(Segment::fileBytes).sum();
     }

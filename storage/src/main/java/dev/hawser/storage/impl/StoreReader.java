@@ -297,4 +297,8 @@ final class StoreReader {
                 ? new Log.Place(last.address(), last.offset() + last.length())
                 : null;
     }
+
+    long indexBytes() {
+        return index.fileBytes();
+    }
 }

@@ -103,6 +103,10 @@ public final class Index {
         return view.memtables.size() > 2;
     }
 
+    public long fileBytes() {
+        return Purges.bytes(view.tables);
+    }
+
     /** The memory of memtables that should already be in files. */
     public long overdueBytes() {
         return Math.max(0L, view.memtables.size() - 3) * memtableRows * Memtable.BYTES_PER_ROW;
