@@ -5,7 +5,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
-import dev.hawser.archive.volume.Volume;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
@@ -30,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,8 +98,11 @@ public final class Archiver {
     private final OutdatedLogs outdated;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
     private final Queue<Integer> turns = new ArrayDeque<>();
+    /** The shards that wait to cut a volume. They keep their places, so that no busy shard can starve another. */
+    private final LinkedHashSet<Integer> line = new LinkedHashSet<>();
     private @Nullable ObjectStore lastStore;
     private int proposals;
+    private int cutting;
 
     public Archiver(ShardSet shards, Proofs proofs, Publisher publisher) {
         loop = shards.loop;
@@ -112,7 +115,7 @@ public final class Archiver {
         scrubber = new Scrubber(shards, publisher, lostObjects, lanes.scrubs);
         trimming = new TrimSchedule(shards, proofs, publisher, lostObjects, scrubber, lanes);
         wipe = new LocalWipe(shards, trimming, lanes.readBacks);
-        cosigner = new Cosigner(shards, proofs, lanes.checks, trimming);
+        cosigner = new Cosigner(shards, proofs, lanes, trimming);
         outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
     }
 
@@ -179,6 +182,7 @@ public final class Archiver {
     public void eachSecond() {
         ObjectStore store = loop.platform.archive();
         if (store == null) {
+            paceAppends(List.of());
             return;
         }
         boolean moved = lastStore != null && !store.equals(lastStore);
@@ -209,7 +213,6 @@ public final class Archiver {
         scrubber.eachSecond(leading);
         paceAppends(leading);
         proposals = (int) led.values().stream().filter(backlog -> backlog.proposal != null).count();
-        // Those that are still in line keep their places, so that no busy shard can starve another.
         if (turns.isEmpty()) {
             leading.forEach(shard -> turns.add(shard.id));
         }
@@ -246,12 +249,21 @@ public final class Archiver {
 
     private void proceed() {
         ObjectStore store = loop.platform.archive();
-        while (store != null && publisher.isReady() && lanes.cuts.isIdle() && !turns.isEmpty()) {
-            HostedShard shard = shards.get(turns.remove());
-            if (shard != null && leads(shard) && loop.now() - backlog(shard).retryAt >= 0) {
+        while (store != null && publisher.isReady() && (isLineMoving() || !turns.isEmpty())) {
+            HostedShard shard = shards.get(isLineMoving() ? line.removeFirst() : turns.remove());
+            if (shard != null && leads(shard) && !backlog(shard).isWorking
+                    && loop.now() - backlog(shard).retryAt >= 0) {
                 work(shard, backlog(shard), new ShardObjects(store, loop.cluster(), shard.id));
             }
         }
+    }
+
+    private boolean isLineMoving() {
+        return !line.isEmpty() && mayCutIn(lanes.cuts);
+    }
+
+    private boolean mayCutIn(Lane lane) {
+        return proposals + cutting < MOST_PROPOSALS && (lane.equals(lanes.smallCuts) || lane.isIdle());
     }
 
     /** Starts the shard's next job, if it has one. */
@@ -266,27 +278,26 @@ public final class Archiver {
         }
         if (newest != null && (!isPublished(backlog, newest) || backlog.readsAgain)) {
             boolean forFlush = backlog.readsAgain;
-            run(shard, backlog, () -> {
+            run(lanes.smallCuts, shard, backlog, () -> {
                 Base base = objects.base(newest.statement().base());
                 if (forFlush) {
                     base.kept().forEach(objects::page);
                 }
                 publisher.publish(newest);
                 return base;
-            }, base -> {
+            }, () -> {}, base -> {
                 backlog.published = base;
                 backlog.readsAgain &= !forFlush;
             });
         } else if (!backlog.hasListed) {
             long archived = through(newest);
-            run(shard, backlog, () -> publisher.listsPast(shard.id, archived), overtaken -> {
+            run(lanes.smallCuts, shard, backlog, () -> publisher.listsPast(shard.id, archived), () -> {}, overtaken -> {
                 backlog.hasListed = true;
                 backlog.overtakenAt = overtaken ? archived : -1;
             });
         } else if (!hasLooked(shard, backlog, newest)) {
             lookOn(shard, backlog);
-        } else if (isDue(shard, backlog, newest) && backlog.proposal == null
-                && proposals < MOST_PROPOSALS && trimming.hasRoomForCertificate(shard)) {
+        } else if (isDue(shard, backlog, newest) && backlog.proposal == null && trimming.hasRoomForCertificate(shard)) {
             cutOrMark(shard, backlog, objects, newest);
         }
     }
@@ -294,13 +305,25 @@ public final class Archiver {
     /** A volume ends by its size, or at a control entry. Every replica keeps the seal there, and so can cut it again. */
     private void cutOrMark(HostedShard shard, Unarchived backlog, ShardObjects objects,
             @Nullable ArchiveCertificate newest) {
+        long smallBytes = Lanes.smallVolumeBytes(loop.settings);
+        // More may have come since the last look. A sweep reads all the heads.
+        boolean small = !backlog.flushes.isEmpty() && backlog.look.size().bytes() < smallBytes / 4
+                && backlog.sweepsFrom() == Long.MAX_VALUE;
+        Lane lane = small ? lanes.smallCuts : lanes.cuts;
+        if (!mayCutIn(lane)) {
+            line.add(shard.id);
+            return;
+        }
         backlog.dueThrough = backlog.dueThrough > through(newest)
                 ? backlog.dueThrough
                 : Math.max(shard.committed(), backlog.wantedEnd());
         long control = shard.replica.log().committedControlIndex();
         if (control >= backlog.dueThrough) {
-            cut(shard, backlog, new VolumeCutter(loop, lanes.cuts.newPause(), buffer, proofs, objects, newest, control,
-                    volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom(), backlog.damagedTables));
+            cut(lane, shard, backlog,
+                    new VolumeCutter(loop, lane.newPause(), small ? new VolumeBuffer() : buffer, proofs, objects,
+                            newest, control,
+                            small ? smallBytes : volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom(),
+                            backlog.damagedTables));
         } else {
             shard.replica.mark(backlog.dueThrough);
             takeTurnAfterNextEntry(shard);
@@ -320,8 +343,9 @@ public final class Archiver {
         return backlog.published != null && backlog.published.end().index() == newest.through();
     }
 
-    private void cut(HostedShard shard, Unarchived backlog, VolumeCutter cutter) {
-        run(shard, backlog, () -> {
+    private void cut(Lane lane, HostedShard shard, Unarchived backlog, VolumeCutter cutter) {
+        cutting++;
+        run(lane, shard, backlog, () -> {
             try {
                 return cutter.get();
             } catch (StoreException failure) {
@@ -330,7 +354,7 @@ public final class Archiver {
                 }
                 throw failure;
             }
-        }, base -> {
+        }, () -> cutting--, base -> {
             proposals++;
             trimming.onCut(shard.id);
             backlog.proposal = new Unarchived.Proposal(base, cutter.weight(), loop.now());
@@ -338,9 +362,13 @@ public final class Archiver {
         });
     }
 
-    private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
-        lanes.cuts.<T>run(shard.id, urgency(shard, backlog), lostObjects.<T>watching(shard.id, job, () -> 0),
+    private <T> void run(Lane lane, HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Runnable ended,
+            Consumer<T> then) {
+        backlog.isWorking = true;
+        lane.<T>run(shard.id, urgency(shard, backlog), lostObjects.<T>watching(shard.id, job, () -> 0),
                 () -> isCurrent(shard, backlog), result -> {
+                    ended.run();
+                    backlog.isWorking = false;
                     backlog.isFailing = result == null;
                     if (result == null) {
                         backlog.retryAt = loop.now() + RETRY_NANOS;
@@ -432,9 +460,8 @@ public final class Archiver {
                 || TimeUnit.MILLISECONDS.toNanos(waitingMillis(backlog)) >= HOUR_NANOS;
     }
 
-    /** A node holds one volume that it cuts and one that it checks. */
     private long volumeBytes() {
-        return Math.min(Volume.FULL_BYTES, loop.settings.tailBytes() / 8);
+        return Lanes.volumeBytes(loop.settings);
     }
 
     /** The event's own time survives a change of leader, and this node's clock a leader whose time was wrong. */

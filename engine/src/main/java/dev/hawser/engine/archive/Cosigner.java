@@ -3,8 +3,10 @@ package dev.hawser.engine.archive;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Recipe;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.StoredVolume;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.loop.Loop;
@@ -18,9 +20,10 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,28 +35,28 @@ final class Cosigner {
     private final Loop loop;
     private final ShardSet shards;
     private final Proofs proofs;
-    private final Lane lane;
+    private final Lanes lanes;
     private final TrimSchedule trimming;
     private final VolumeBuffer buffer = new VolumeBuffer();
-    /** By shard, so that a leader can queue no more than one for each. */
-    private final LinkedHashMap<Integer, ArchiveStatement> asked = new LinkedHashMap<>();
+    /** A leader can queue no more than one check for each shard. */
+    private final Set<Integer> checking = new HashSet<>();
     private final Map<Integer, ArchiveStatement> checked = new HashMap<>();
 
-    Cosigner(ShardSet shards, Proofs proofs, Lane lane, TrimSchedule trimming) {
+    Cosigner(ShardSet shards, Proofs proofs, Lanes lanes, TrimSchedule trimming) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
-        this.lane = lane;
+        this.lanes = lanes;
         this.trimming = trimming;
     }
 
     /** One that cannot be judged yet is dropped, since the leader asks again. */
     void onRequest(ArchiveStatement statement) {
+        ObjectStore store = loop.platform.archive();
         if (statement.equals(checked.get(statement.shard()))) {
             seal(statement);
-        } else if (isNext(statement)) {
-            asked.put(statement.shard(), statement);
-            proceed();
+        } else if (store != null && isNext(statement) && checking.add(statement.shard())) {
+            check(new ShardObjects(store, loop.cluster(), statement.shard()), statement);
         }
     }
 
@@ -70,21 +73,35 @@ final class Cosigner {
                 && statement.end().index() <= shard.committed() && log.holds(statement.end());
     }
 
-    private void proceed() {
-        ObjectStore store = loop.platform.archive();
-        while (store != null && lane.isIdle() && !asked.isEmpty()) {
-            ArchiveStatement statement = asked.pollFirstEntry().getValue();
-            if (!statement.equals(checked.get(statement.shard())) && isNext(statement)) {
-                lane.run(statement.shard(), isBehind(statement) ? Urgency.ARCHIVE : Urgency.REDUNDANCY,
-                        new Check(new ShardObjects(store, loop.cluster(), statement.shard()), statement), base -> {
-                            if (base != null) {
-                                checked.put(statement.shard(), statement);
-                                seal(statement);
-                            }
-                            proceed();
-                        });
-            }
+    /** The base says how large its volume is, and so where it is checked. */
+    private void check(ShardObjects objects, ArchiveStatement statement) {
+        Urgency urgency = isBehind(statement) ? Urgency.ARCHIVE : Urgency.REDUNDANCY;
+        lanes.smallChecks.<Base>run(statement.shard(), urgency, () -> claimedBy(objects, statement),
+                () -> isNext(statement), claimed -> {
+                    if (claimed == null) {
+                        checking.remove(statement.shard());
+                        return;
+                    }
+                    boolean small = StoredVolume.of(claimed).bytes() < Lanes.smallVolumeBytes(loop.settings) / 4
+                            && !Recipe.of(claimed).sweeps();
+                    Check check = new Check(objects, claimed, small ? new VolumeBuffer() : buffer);
+                    (small ? lanes.smallChecks : lanes.checks).run(statement.shard(), urgency, check,
+                            () -> check.builder != null || isNext(statement), base -> {
+                                checking.remove(statement.shard());
+                                if (base != null) {
+                                    checked.put(statement.shard(), statement);
+                                    seal(statement);
+                                }
+                            });
+                });
+    }
+
+    private static Base claimedBy(ShardObjects objects, ArchiveStatement statement) {
+        Base claimed = objects.base(statement.base());
+        if (!claimed.previous().equals(statement.previous()) || !claimed.end().equals(statement.end())) {
+            throw StoreException.wrong(objects.baseName(statement.base()), "it is not what its leader says");
         }
+        return claimed;
     }
 
     /** Whether a disk waits for this volume, or as many entries as it has already wait for the next. */
@@ -107,24 +124,21 @@ final class Cosigner {
 
     private final class Check implements Supplier<@Nullable Base> {
         private final ShardObjects objects;
-        private final ArchiveStatement statement;
-        private @Nullable Base claimed;
+        private final Base claimed;
+        private final VolumeBuffer room;
         private @Nullable BaseBuilder builder;
 
-        Check(ShardObjects objects, ArchiveStatement statement) {
+        Check(ShardObjects objects, Base claimed, VolumeBuffer room) {
             this.objects = objects;
-            this.statement = statement;
+            this.claimed = claimed;
+            this.room = room;
         }
 
         @Override
         public @Nullable Base get() {
-            if (claimed == null || builder == null) {
-                claimed = objects.base(statement.base());
-                if (!claimed.previous().equals(statement.previous()) || !claimed.end().equals(statement.end())) {
-                    throw StoreException.wrong(objects.baseName(statement.base()), "it is not what its leader says");
-                }
+            if (builder == null) {
                 builder = BaseBuilder.checking(objects, ArchiveAudit.before(objects, claimed), claimed,
-                        proofs::verifies, buffer);
+                        proofs::verifies, room);
             }
             Base made = builder.step();
             if (made != null) {

@@ -38,6 +38,8 @@ final class Lane {
     private final ArchiveHealth health;
     private final WorkUnderWay underWay;
     private final int atOnce;
+    /** The lane whose failures a success of this one ends. */
+    private Lane kind = this;
     private final ArrayDeque<Job<?>> waiting = new ArrayDeque<>();
     private int running;
     private long restNanos;
@@ -57,6 +59,13 @@ final class Lane {
         health = set.histories.health;
         this.atOnce = atOnce;
         restUntil = loop.now();
+    }
+
+    /** For more of the same work, which does not wait for this lane. */
+    Lane beside(ShardSet set, int width) {
+        Lane other = new Lane(set, width, underWay);
+        other.kind = this;
+        return other;
     }
 
     boolean isIdle() {
@@ -110,7 +119,7 @@ final class Lane {
 
         Job(int shard, Urgency urgency, Supplier<@Nullable T> step, BooleanSupplier wanted,
                 Consumer<@Nullable T> then) {
-            work = new ArchiveHealth.Work(Lane.this, shard);
+            work = new ArchiveHealth.Work(kind, shard);
             this.urgency = urgency;
             this.step = step;
             this.wanted = wanted;

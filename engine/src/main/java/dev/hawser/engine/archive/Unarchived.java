@@ -79,6 +79,7 @@ final class Unarchived {
     /** What was committed when a volume fell due. Volumes go on to a control entry from there on. */
     long dueThrough;
     boolean isLooking;
+    boolean isWorking;
     /** Whether an upload since the newest certificate has not read back. */
     boolean nameIsSpoilt;
     final long ledSince;

@@ -31,7 +31,7 @@ public final class NodeThreads implements AutoCloseable {
     /** So do these, each for one small read of the disk. */
     private static final int LOOKUP_THREADS = 16;
     /** More than a node's jobs that can run at once, so that none waits for another's call to the store. */
-    private static final int ARCHIVE_WORKERS = 20;
+    private static final int ARCHIVE_WORKERS = 52;
     private static final int ARCHIVE_READS_EACH = 1024;
 
     private final EventLoopGroup network;
