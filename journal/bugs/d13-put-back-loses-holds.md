@@ -10,7 +10,7 @@
 
   | What was lost | Now |
   |---|---|
-  | All that followed a move of which the old place had no sign, or `archive set` itself | The authority's folder notes the place before the order is signed (`LastArchiveFile`). A recovery refuses copies that do not lead there. `cluster upgrade` notes an earlier release's move. |
+  | All that followed a move of which the old place had no sign, or `archive set` itself | The authority's folder notes the place before the order is signed (`LastArchiveFile`). A recovery refuses copies that do not lead there, and notes the place that it goes on with. `cluster upgrade` notes an earlier release's move. |
   | Freezes and deletions | They are kept, from histories that go on from the copies. A deletion needs the word of most of the directory's members. |
   | The hold of a tenant that was made after the copies | The tenant is made again, and held. A purge goes by the name. |
   | The orders, if all nodes restarted before the first leader had appended them | They are in the data folder, and never expire. |
@@ -18,5 +18,7 @@
 
 - **Tests.** Those, and `PutBackKeysTest.theArchivesHoldsAndRevocationsAreKept`.
 - **Cost.** `archive set` must be able to write to the authority's folder. One that never took effect makes a later recovery refuse, until that note is deleted. A put-back cannot undo `tenant delete`.
-- **Left.** Before the command, nodes outside the directory still serve a shard that the archive has nothing newer of. The profile's own key is not revoked, and the command says so.
+- **Left.** Before the command, nodes outside the directory still serve a shard that the archive has nothing newer of, also to a revoked key, as a model tester showed.
+  `PutBackTest.aShardApartFromTheDirectoryServesNoKeyThatTheArchiveRevokes` is expected to fail. No fix was tried. Each restarted node would have to compare its copy of the directory with the archive, and serve nobody while it is behind.
+  The profile's own key is not revoked, and the command says so.
   Holds, freezes and revocations rest on one node's word. A move by an earlier release is unknown until `cluster upgrade` has been run. A profile whose key is newer than the copies cannot run the command.

@@ -7,6 +7,5 @@
   while any member is missing, and the command refuses it. A report already shows this, as term 0, so the new command also protects nodes of the release before.
 - **What a second tester broke.** Rebuilt nodes that ran the release before still took `node lost`. The command no longer tells those.
 - **All members rebuilt** is [a bug of its own](rebuilt-shard-begins-again.md).
-- **Left as it is.** A restore's bundle holds its shards' first entries. One that is copied in again is a disk restored from a copy, which a vouch denies in so many words.
 - **Tests.** `UnknownCopiesTest.emptyDisksThatSeemNewAreNotVouchedFor`, and the simulator's `LostMajorityTest.noWordMakesThemCountWhileAMemberIsAway`; planted as `vouch-for-a-blank-disk`.
 - **Cost.** A new shard that lacks a member begins only through `--accept-loss`.

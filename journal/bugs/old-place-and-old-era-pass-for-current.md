@@ -9,5 +9,6 @@
 - **Cost.** Two more listings for a node in each second that it searches, and one reading of the directory in the old place.
 - **What went wrong.** A move between two S3 servers told the old one nothing, and an old place that was down got five tries. The nodes now use the keys that they last showed it, and try until they restart.
   A model tester found that an old place which was made a copy of the new one was still refused, since the hint travelled there and back. The new place now gets a mark under `arrived/`, which withdraws it.
+  Another found that these hints, named by place and version, missed a second move, and a move that was repeated after a put-back. They now name the order (`PutBackOrdersTest.aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo`).
   The tests are `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys` and `PutBackOrdersTest.anOldPlaceIsToldOnceItIsBackAndPassesOnceItIsACopy`. [A survivor](survivor-leads-a-replaced-cluster.md) has a file of its own.
 - **What is left.** `archive set` does not wait for the hint, and whole bundles start at an old place that has none. `--without-archive` there skips the check for purges.

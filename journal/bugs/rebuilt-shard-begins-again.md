@@ -7,7 +7,9 @@
   A new shard takes no event until its record is in force. A cluster neither publishes to, nor takes an answer from, an archive whose directory has only another first entry (`StoreGate.requireSameStart`).
 - **Tests.** `LostMajorityTest.aShardWhoseMembersAreAllRebuiltWaitsForARecovery` and `aNewShardTakesNoEventUntilTheDirectoryKnowsOfIt`; `PutBackTest.aClusterThatBeginsAgainAddsNothingToTheArchivesCatalog`.
   Planted as `rebuilt-members-found-again`, `founding-is-not-recorded`, `events-before-the-founding-is-recorded` and `new-start-forks-the-archive`.
-- **Cost.** A new cluster's shards wait for the directory, which needs all its members. Each leader adds a small report to the directory, once.
+- **Cost.** A new or restored cluster's shards wait for the directory, which needs all its members. Each leader adds a small report to the directory, once.
 - **What went wrong.** The first version let a shard serve before its record. The test rebuilt the members within that second, and the shard began again. The second missed a leader that was elected before the first order raised the level.
+  Model testers then found that a rebuilt cluster's shards still served, and that a restore's bundles could be used twice. A node with no tenant now halts at such an archive, and each era's shards are founded anew
+  (`RestoredClusterTest.membersThatAreRebuiltFromItsBundlesWaitForARecovery`; planted as `restored-shard-is-founded-twice`).
 - **Limits.** Below level 5 there is no record, so only an archive shows it. An upgraded cluster's shards do not wait for their reports, which follow the rise at once.
   If the directory's first members are all rebuilt too, and reach no other node, they are a new cluster with no tenants: they see the same bytes as at the true first start.

@@ -159,6 +159,10 @@ final class IncarnationState {
         speakAs(new Incarnation(replica.history().incarnationId(), RecoveryStatus.VOUCHED));
     }
 
+    boolean isFounding() {
+        return founding;
+    }
+
     /** Nobody's word shows that a shard is new, and that this disk has lost nothing. Only every member's vote does. */
     boolean isBlank() {
         return founding && log.lastIndex() == 0;

@@ -520,9 +520,9 @@ public final class Replica {
         }
     }
 
-    /** Whether it takes its shard for new, having neither an entry nor word of a term. */
-    public boolean isBlank() {
-        return incarnationState.isBlank();
+    /** Whether it takes its shard for new or newly restored, having had no word of a term. */
+    public boolean isFounding() {
+        return incarnationState.isFounding();
     }
 
     public long term() {

@@ -293,6 +293,13 @@ public final class Directory implements Membership {
         return formerArchive() != null;
     }
 
+    /** The id of the order that last named the archive's place, or null. An order's summary has the same words in every release. */
+    public @Nullable Id128 archiveOrder() {
+        return audit().reversed().stream()
+                .filter(order -> order.refusal() == null && order.summary().contains("set the archive to "))
+                .findFirst().map(Outcome::order).orElse(null);
+    }
+
     /** The place that the archive has left, while it {@linkplain #isArchiveMoving is moving}. */
     public @Nullable ArchiveLocation formerArchive() {
         return stateMachine.archivePlace().left();

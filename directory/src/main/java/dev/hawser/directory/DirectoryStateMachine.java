@@ -430,6 +430,9 @@ final class DirectoryStateMachine {
         archivePlace = placeAfter;
         archive = archiveAfter;
         if (erasAfter.term() != eras.term()) {
+            if (level >= Build.FIFTH_LEVEL) {
+                founded.beginEra();
+            }
             lostOrdersBefore(index);
         }
         eras = erasAfter;

@@ -19,6 +19,12 @@ final class FoundedShards {
         isRequired = true;
     }
 
+    /** A restore's bundles found every shard anew. */
+    void beginEra() {
+        isRequired = true;
+        founded = new BitSet();
+    }
+
     boolean awaits(int shard) {
         return isRequired && shard >= 0 && !has(shard);
     }

@@ -64,7 +64,7 @@ public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta
     /** The place that an archive has left looks whole, and lacks all that came after. That counts as damage at its end. */
     public ArchivedDirectory foundAt(ArchiveLocation place) {
         return orDamagedBy(!place.isSamePlaceAs(directory.archive())
-                && Fetch.patiently(() -> catalog.hasFarewell(directory.version(), place))
+                && Fetch.patiently(() -> catalog.endsAtAFarewell(directory))
                         ? "the archive has moved to " + directory.archive() + ", and " + place
                                 + " lacks all that was archived or purged since"
                         : null);

@@ -35,6 +35,15 @@ public record LastArchiveFile(Path path) {
         });
     }
 
+    /** False if it cannot be read. */
+    public boolean names(ArchiveLocation place) {
+        try {
+            return place.equals(load());
+        } catch (IOException damaged) {
+            return false;
+        }
+    }
+
     public void save(ArchiveLocation place) throws IOException {
         PrivateFiles.replace(path, "# A recovery reads this file. Keep it with the roster.\nplace = "
                 + SettingsFile.encode(place.write(new WireWriter()).toBytes()) + "\n");

@@ -3,16 +3,16 @@ package dev.hawser.archive.catalog;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Directory;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -155,38 +155,42 @@ public record Catalog(ObjectStore store, long era) {
         return ERAS + name() + "/parting/";
     }
 
-    /** Says that the archive has left this place, which has the directory only through that version. */
-    public void putFarewell(long version, ArchiveLocation place, RandomGenerator random) {
-        settle(farewellFolder() + HEX.toHexDigits(version), farewell(place), random);
+    /** Says that an order has moved the archive from this place, which has the directory only through that version. */
+    public void putFarewell(long version, Id128 order, RandomGenerator random) {
+        settle(farewellFolder() + HEX.toHexDigits(version), bytesOf(order), random);
     }
 
     /** For the new place. A copy of the old one brings that farewell here, and a copy of this one would take it back, and this with it. */
-    public void putArrival(long version, ArchiveLocation left, RandomGenerator random) {
-        settle(arrivalFolder() + HEX.toHexDigits(version), farewell(left), random);
+    public void putArrival(Id128 order, RandomGenerator random) {
+        settle(arrivalFolder() + "order", bytesOf(order), random);
     }
 
-    /**
-     * Whether a name says that the archive left this place at that version or later, and it has not been made a copy of the new place
-     * since. Only the archived directory can prove the move.
-     */
-    public boolean hasFarewell(long version, ArchiveLocation place) {
-        long left = newest(farewellFolder(), version, place);
-        return left >= 0 && newest(arrivalFolder(), left, place) < 0;
+    /** Whether a name says that the archive has left this place, or one that this is a copy of, after a version. It proves nothing. */
+    public boolean mayHaveBeenLeftAfter(long version) {
+        return farewells(version + 1).findAny().isPresent();
     }
 
-    /** The greatest version from this one on that a folder names for a place, or -1. */
-    private long newest(String folder, long version, ArchiveLocation place) {
+    /** Whether the directory here ends where its last move took the archive away, and this is no copy of the new place. */
+    public boolean endsAtAFarewell(Directory archived) {
+        Id128 order = archived.archiveOrder();
+        return order != null && farewells(archived.version()).anyMatch(mark(bytesOf(order))::equals);
+    }
+
+    /** The marks of those from a version on that no arrival withdraws. */
+    private Stream<String> farewells(long version) {
+        String folder = farewellFolder();
         return store.stream(folder, folder + HEX.toHexDigits(version))
-                .filter(item -> item.name().matches(folder + NUMBER + "-" + mark(farewell(place)) + ".*"))
-                .mapToLong(item -> number(item, folder.length())).max().orElse(-1);
+                .filter(item -> item.name().matches(folder + NUMBER + "-[^/]*")).map(Catalog::mark)
+                .filter(mark -> store.stream(arrivalFolder(), "")
+                        .noneMatch(item -> item.name().startsWith(arrivalFolder() + "order-" + mark)));
+    }
+
+    private static byte[] bytesOf(Id128 order) {
+        return order.write(new WireWriter()).toBytes();
     }
 
     private String arrivalFolder() {
         return ERAS + name() + "/arrived/";
-    }
-
-    private static byte[] farewell(ArchiveLocation place) {
-        return place.toString().getBytes(StandardCharsets.UTF_8);
     }
 
     private String farewellFolder() {

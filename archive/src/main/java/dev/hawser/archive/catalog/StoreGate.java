@@ -180,19 +180,23 @@ public final class StoreGate {
 
     /** Throws if the catalog has this cluster's directory from another first entry alone, as when every node has been rebuilt. */
     public void requireSameStart() {
+        if (isOfAnotherStart()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE,
+                    "this cluster has begun again from its first bundles,"
+                            + " and the archive has all that it held before. Stop it, and run `hawser cluster restore`");
+        }
+    }
+
+    public boolean isOfAnotherStart() {
         LogPosition own = trusted.position(1);
         if (own == null || catalog.era() != 0) {
-            return;
+            return false;
         }
         List<Delta> others = new ArrayList<>();
         boolean hasOwn = passing(catalog.directoryAfter(0).takeWhile(part -> part.first() <= 1),
                 part -> catalog.deltas(part, trusted.cluster())).flatMap(deltas -> deltas.stream().limit(1))
                 .anyMatch(first -> others.add(first) && first.entries().getFirst().position().equals(own));
-        if (!hasOwn && others.stream().anyMatch(new Directory(trusted.genesis())::isNext)) {
-            throw new StoreException(StoreException.Kind.UNAVAILABLE,
-                    "this cluster has begun again from its first bundles,"
-                            + " and the archive has all that it held before. Stop it, and run `hawser cluster restore`");
-        }
+        return !hasOwn && others.stream().anyMatch(new Directory(trusted.genesis())::isNext);
     }
 
     /** Whether a cluster that was restored from this archive has run. It looks once. */
@@ -206,12 +210,12 @@ public final class StoreGate {
     private Optional<String> move() {
         ArchiveLocation place = trusted.archive();
         LogPosition known = trusted.position();
-        if (place == null || !catalog.hasFarewell(known.index() + 1, place)) {
+        if (place == null || !catalog.mayHaveBeenLeftAfter(known.index())) {
             return Optional.empty();
         }
         return beyond(catalog)
                 .filter(later -> later.hasApplied(Shards.DIRECTORY, known) && !place.isSamePlaceAs(later.archive())
-                        && catalog.hasFarewell(later.version(), place))
+                        && catalog.endsAtAFarewell(later))
                 .findFirst()
                 .map(later -> "the archive has moved to " + later.archive() + " since this disk was written; make "
                         + place + " a copy of that");

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The authority's secrets that go with an admin profile. They are in an {@link AuthorityFile}, or else in a profile of release 0.1.0 itself.
@@ -144,12 +145,17 @@ public record AuthoritySecrets(Path profile) {
     }
 
     /** Returns once it is durable. */
-    void noteArchive(Hash cluster, ArchiveLocation place) {
+    void noteArchive(Hash cluster, @Nullable ArchiveLocation place) {
         try {
-            lastArchive(cluster).save(place);
+            LastArchiveFile file = lastArchive(cluster);
+            if (place == null) {
+                Files.deleteIfExists(file.path());
+            } else if (!file.names(place)) {
+                file.save(place);
+            }
         } catch (IOException e) {
             throw CliException.failed(
-                    "this command must first note the archive's place beside " + location() + ", and cannot: " + e);
+                    "this command must note the archive's place beside " + location() + ", and cannot: " + e);
         }
     }
 

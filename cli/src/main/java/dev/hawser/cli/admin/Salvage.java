@@ -278,6 +278,10 @@ final class Salvage {
             admin.secrets().addToRoster(admin.cluster(), consent.dryRun ? Roster.EMPTY : afterwards);
             KeptProtections kept = loss.putBack() && !consent.dryRun ? keepProtections() : KeptProtections.NONE;
             recover(List.of(Shards.DIRECTORY));
+            if (!made.isEmpty()) {
+                // Any later move has been given up.
+                admin.secrets().noteArchive(admin.cluster(), ArchiveSummary.of(status).location());
+            }
             awaitServing(_ -> false);
             if (!made.isEmpty()) {
                 kept.confirm(admin, terminal);

@@ -141,28 +141,63 @@ class PutBackOrdersTest {
         Path next = dir.resolve("next");
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
             Executable putBack = copy(cluster);
+            // So the move is repeated at a lower version than it had.
+            for (int tenant = 0; tenant < 8; tenant++) {
+                cluster.ok("tenant create lost-" + tenant);
+            }
+            Vaults.flush(cluster);
             Vaults.copy(vault, next);
             Path away = Files.move(vault, dir.resolve("away"));
             cluster.ok("archive set " + next);
             Vaults.flush(cluster);
             Files.move(away, vault);
-            cluster.await("every member has told both places", () -> count(vault, "left") > 0
-                    && count(vault, "directory") == count(next, "directory")
-                    && count(vault, "left") == count(next, "arrived"));
+            cluster.await("both places have been told",
+                    () -> cluster.run("archive verify " + vault).err().contains("has moved to " + next)
+                            && hasArrival(next));
             Vaults.copy(vault, next);
             assertDoesNotThrow(putBack);
 
             cluster.refused(PUT_BACK, "has moved to " + next);
             Vaults.copy(next, vault);
             cluster.ok(PUT_BACK);
+            // The move was given up, so its note stands in nobody's way.
+            cluster.ok(PUT_BACK + " --dry-run");
+
+            Path again = dir.resolve("again");
+            Vaults.copy(vault, again);
+            moveAndAwaitFarewell(cluster, vault, again);
         }
     }
 
-    private static long count(Path place, String folder) throws IOException {
-        try (Stream<Path> clusters = Files.list(place)) {
-            return clusters.map(each -> each.resolve("eras/" + "0".repeat(16)).resolve(folder).toFile().list())
-                    .filter(Objects::nonNull).flatMap(Stream::of).filter(name -> !name.startsWith(".")).count();
+    @Test
+    void aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path next = dir.resolve("next");
+        Path last = dir.resolve("last");
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            Executable putBack = copy(cluster);
+            Vaults.copy(vault, next);
+            moveAndAwaitFarewell(cluster, vault, next);
+            Vaults.flush(cluster);
+            Vaults.copy(next, last);
+            moveAndAwaitFarewell(cluster, next, last);
+            assertDoesNotThrow(putBack);
+            Vaults.copy(next, vault);
+            cluster.refused(PUT_BACK, "has moved to " + last);
         }
+    }
+
+    private static boolean hasArrival(Path place) throws IOException {
+        try (Stream<Path> clusters = Files.list(place)) {
+            return clusters.map(each -> each.resolve("eras/" + "0".repeat(16) + "/arrived").toFile().list())
+                    .filter(Objects::nonNull).flatMap(Stream::of).anyMatch(name -> name.startsWith("order-"));
+        }
+    }
+
+    private static void moveAndAwaitFarewell(OperatedCluster cluster, Path from, Path to) throws Exception {
+        cluster.ok("archive set " + to);
+        cluster.await("the old place says so",
+                () -> cluster.run("archive verify " + from + " --history newest").err().contains("has moved to " + to));
     }
 
     @Test

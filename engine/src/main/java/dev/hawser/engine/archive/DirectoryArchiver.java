@@ -9,6 +9,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.ids.Id128;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -69,10 +70,11 @@ final class DirectoryArchiver {
         if (left != null && !left.isSamePlaceAs(place)) {
             notices.clear();
             long version = loop.directory.version();
-            if (former != null && directory != null) {
-                notices.add(new Notice("old", () -> publisher.publishFarewell(former, left, version)));
+            Id128 order = loop.directory.archiveOrder();
+            if (former != null && directory != null && order != null) {
+                notices.add(new Notice("old", () -> publisher.publishFarewell(former, order, version)));
                 notices.add(new Notice("new",
-                        () -> publisher.publishDirectory().putArrival(version, left, loop.platform.random())));
+                        () -> publisher.publishDirectory().putArrival(order, loop.platform.random())));
             }
         }
         if (publisher.isReady()) {

@@ -70,7 +70,7 @@ final class OutdatedLogs {
         this.proofs = proofs;
         this.publisher = publisher;
         this.lanes = lanes;
-        laterEras = new LaterEras(set, lanes.firstSearches);
+        laterEras = new LaterEras(set, lanes.firstSearches, this::newGate);
         answeredAt = loop.now();
         set.host.compareWithArchiveBy(this::mayStand, this::isOutdated, this::awaitsStore, this::takePeersAnswer);
     }
@@ -79,7 +79,7 @@ final class OutdatedLogs {
         if (loop.platform.archive() == null) {
             return true;
         } else if (isRecovered(replica)) {
-            return laterEras.mayStand(replica, this::newGate);
+            return laterEras.mayStand(replica);
         }
         Search search = ofRestarted.computeIfAbsent(replica, _ -> new Search(loop.now()));
         if (search.found == null && !search.isRunning) {
@@ -101,7 +101,7 @@ final class OutdatedLogs {
         StoreGate shared = gate;
         Sequels sequels = new Sequels(loop, proofs, replica);
         return () -> {
-            var _ = laterEras.heed(shared);
+            laterEras.heed(shared);
             return sequels.find(shared);
         };
     }

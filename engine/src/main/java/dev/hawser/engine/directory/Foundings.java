@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a shard from beginning twice. Members that were all rebuilt from their first bundles cannot tell that it has begun, so its leader
+ * Keeps a shard from beginning twice. Members that were all rebuilt from their first bundles, or a restore's, cannot tell that it has begun, so its leader
  * tells the directory. A blank replica stands only once this node's copy has been current, and has lost its data if that knows its shard.
  * On the loop.
  */
@@ -47,7 +47,7 @@ public final class Foundings {
     }
 
     public void tick() {
-        if (anyIsBlank) {
+        if (anyIsBlank && loop.directory.hasReachedPin()) {
             List<HostedShard> blank = loseKnownShards();
             anyIsBlank = !blank.isEmpty();
             if (anyIsBlank && !hasAsked) {
@@ -76,7 +76,7 @@ public final class Foundings {
     /** Returns the replicas that stay blank. */
     private List<HostedShard> loseKnownShards() {
         Map<Boolean, List<HostedShard>> byKnown = shards.all().stream()
-                .filter(shard -> shard.id != Shards.DIRECTORY && shard.replica.isBlank())
+                .filter(shard -> shard.id != Shards.DIRECTORY && shard.replica.isFounding())
                 .collect(Collectors.partitioningBy(shard -> loop.directory.isFounded(shard.id)));
         Objects.requireNonNull(byKnown.get(true)).forEach(shard -> shards.restart(shard, HardState.LOST));
         return Objects.requireNonNull(byKnown.get(false));

@@ -7,7 +7,7 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
-import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
@@ -82,11 +82,11 @@ public final class Publisher {
      * Gives the place that the archive has left the directory through a version that has the move, so that it cannot pass for the whole
      * archive. It waits for that store, and throws {@link StoreException}.
      */
-    public void publishFarewell(ObjectStore former, ArchiveLocation place, long version) {
+    public void publishFarewell(ObjectStore former, Id128 order, long version) {
         Catalog left = new Catalog(former, loop.directory.eras().term());
         left.requireListed();
         // First, so that no part of the later directory is ever there without it.
-        left.putFarewell(version, place, loop.platform.random());
+        left.putFarewell(version, order, loop.platform.random());
         var _ = new DirectoryPacks(left).publish(genesis, sync.stored().ends().headSet(version, true), this::delta,
                 loop.platform.random());
     }

@@ -197,6 +197,12 @@ final class LogAudit {
                     && open.rivals.values().stream().anyMatch(rival -> rival.index() <= log.committed().index())) {
                 loop.alarm(TIED);
             }
+            // Nobody signs a rival that is in an uncommitted tail, so each round goes one entry further back.
+            open.rivals.forEach((node, rival) -> {
+                if (rival.index() > 1) {
+                    open.commits.putIfAbsent(node, rival.index() - 1);
+                }
+            });
             open.rivals.clear();
             open.leadersRivals.clear();
             open.commits.forEach((node, index) -> set.host.send(node, new Message.RepairRequest(shard.id, index)));

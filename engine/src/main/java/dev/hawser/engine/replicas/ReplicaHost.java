@@ -262,7 +262,8 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean mayGoOnFrom(Replica replica) {
-        return (mayFound || replica.shard() == Shards.DIRECTORY || !replica.isBlank()) && archiveAllows.test(replica);
+        return (mayFound || replica.shard() == Shards.DIRECTORY || !replica.isFounding())
+                && archiveAllows.test(replica);
     }
 
     @Override

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
@@ -20,6 +21,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -184,6 +186,26 @@ class PutBackTest {
         });
     }
 
+    /** See {@code journal/bugs/d13-put-back-loses-holds.md}. */
+    @Test
+    void aShardApartFromTheDirectoryServesNoKeyThatTheArchiveRevokes() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            archivist.flushAll();
+            Runnable putBack = copy(s, true);
+            s.operator.revokeCredential(s.key);
+            s.settle();
+            archivist.flushAll();
+            putBack.run();
+            s.run(10 * SECOND);
+            String symptom = "the revoked key writes";
+            KnownBug.shows(symptom, () -> assertTrue(Archiving.members(s).stream()
+                    .noneMatch(node -> s.ask(node, s.newAppend()) instanceof Reply.Appended), symptom));
+            s.endsDown();
+        });
+    }
+
     @Test
     void norDoesOneThatIsLostTogetherWithItsBase() {
         Archiving.playArchived((s, archivist) -> {
@@ -274,6 +296,7 @@ class PutBackTest {
             s.run(10 * SECOND);
             assertEquals(List.of(), Archiving.objects(s).keySet().stream()
                     .filter(name -> name.startsWith("eras/") && !before.contains(name)).toList());
+            assertWaits(s, 0);
         });
     }
 
