@@ -63,5 +63,6 @@ Below level 5 the command refuses, and nothing is listed as gone.
 
 ## Limits
 
-- An upload that a node has given up, or that a removed node began, can still land in a bucket afterwards. The next purge deletes it.
+- A request that a node has sent whole and then given up can still land in a bucket afterwards. The next purge deletes it.
+- A purge does not hear from a removed node. That ends its upload by itself, once it has been paused for 5 s or finds that it no longer leads.
 - In a folder, an overtaken purge writes a hidden file before it finds its name taken. If it is killed just then, that stays until the next purge.

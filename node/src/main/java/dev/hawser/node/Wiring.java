@@ -185,6 +185,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public long longPauses() {
+        return parts.threads().longPauses();
+    }
+
+    @Override
     public long cpuNanos() {
         return StandIn.cpuNanosWithCalls();
     }

@@ -17,6 +17,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Hold;
 import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Rulings;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -65,10 +66,17 @@ public final class Purge {
         }
     }
 
+    /** What the operator has given leave to delete, besides removed events. */
+    public enum Drops {
+        NOTHING, LOST_HISTORY,
+        /** No order of the directory can name the holds of a tenant that it has lost. */
+        LOST_HISTORY_AND_ITS_HOLDS
+    }
+
     private final PurgeSite site;
     private final ObjectStore store;
     private final Shredder shredder;
-    private final boolean dropsLostHistory;
+    private final Drops drops;
     private final long id;
     private final NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
     private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
@@ -83,11 +91,11 @@ public final class Purge {
     private final AtomicLong deleted = new AtomicLong();
 
     /** No other run may have the same id. */
-    public Purge(PurgeSite site, ObjectStore store, Shredder shredder, boolean dropsLostHistory, long id) {
+    public Purge(PurgeSite site, ObjectStore store, Shredder shredder, Drops drops, long id) {
         this.site = site;
         this.store = store;
         this.shredder = shredder;
-        this.dropsLostHistory = dropsLostHistory;
+        this.drops = drops;
         this.id = id;
     }
 
@@ -165,9 +173,9 @@ public final class Purge {
             }
             Tenant heir = archived.directory().tenant(tenants.name(lost));
             if (heir != null && start.hasRecords && heir.shards().shards().stream().anyMatch(withRemovals::contains)) {
-                String refusal = dropsLostHistory
-                        ? site.commit(shard, PurgeOrders.ofLostTenant(lost, heir.name()))
-                        : "--drop-lost-history deletes them";
+                String refusal = drops == Drops.NOTHING
+                        ? "--drop-lost-history deletes them"
+                        : deleteLost(base, lost, heir.name());
                 isDue |= refusal == null;
                 if (refusal != null) {
                     lostTenants.add("shard " + shard + " has the events of an earlier tenant " + heir.name()
@@ -176,6 +184,19 @@ public final class Purge {
             }
         }
         return isDue;
+    }
+
+    /** Returns why it could not, or null. */
+    private @Nullable String deleteLost(Base base, Id128 tenant, String name) throws InterruptedException {
+        for (Rulings.Standing standing : base.rulings().of(tenant)) {
+            String refusal = drops == Drops.LOST_HISTORY_AND_ITS_HOLDS && standing.ruling() instanceof Hold hold
+                    ? site.commit(base.shard(), PurgeOrders.releaseOfLost(hold))
+                    : null;
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return site.commit(base.shard(), PurgeOrders.ofLostTenant(tenant, name));
     }
 
     private void purgeStore(Start start, List<Integer> shards, Map<Integer, Long> through)
@@ -214,7 +235,7 @@ public final class Purge {
             }
             requireConsent(plan.strays, begun, shard);
             ShardPurge.Outcome outcome = plan.run(later, proofs::verifies,
-                    () -> start.hasRecords ? site.begunThrough(shard) : 0, id);
+                    () -> site.begunThrough(shard), id);
             rewritten.addAndGet(outcome.rewritten());
             deleted.addAndGet(outcome.deleted());
             if (outcome.damage() != null) {
@@ -247,7 +268,7 @@ public final class Purge {
                             || (tenant != null && tenant.shards().contains(shard)
                                     && lost.mayHaveEventsOf(tenant.id()::equals));
                 }).toList();
-        if (!held.isEmpty() || !dropsLostHistory) {
+        if (!held.isEmpty() || drops == Drops.NOTHING) {
             throw refusal("volumes that a recovery or a restore gave up may hold removed events; " + (held.isEmpty()
                     ? "--drop-lost-history deletes them"
                     : "they must stay while there is a hold on tenant " + String.join(", ", held)));

@@ -32,10 +32,19 @@ public final class PurgeMarks {
                         Hash.parse(name.group(2))));
     }
 
+    /** The furthest that another purge has marked meanwhile, or 0. Below level 5 nothing else tells of one. */
+    static long addedSince(ShardObjects objects, Inventory listed) {
+        return begun(objects).filter(mark -> !listed.has(name(objects, mark))).mapToLong(Mark::through).findFirst()
+                .orElse(0);
+    }
+
+    private static String name(ShardObjects objects, Mark mark) {
+        return ShardObjects.purgedFolder(objects.shard()) + BEGUN
+                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - mark.through) + "-" + mark.base;
+    }
+
     public static void pointAt(ShardObjects objects, Base base) {
-        objects.put(ShardObjects.purgedFolder(base.shard()) + BEGUN
-                + HexFormat.of().toHexDigits(WireReader.MAX_NUMBER - base.end().index()) + "-" + base.digest(),
-                new byte[]{'\n'}, 1);
+        objects.put(name(objects, new Mark(base.end().index(), base.digest())), new byte[]{'\n'}, 1);
     }
 
     static boolean isOne(String name) {

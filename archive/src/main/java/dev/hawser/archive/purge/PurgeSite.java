@@ -43,7 +43,7 @@ public interface PurgeSite {
     @Nullable
     String commit(int shard, Ruling record) throws InterruptedException;
 
-    /** By all that the shard had committed before the call. It throws {@link StoreException} if it cannot tell. */
+    /** By all that the shard had committed before the call, so 0 while the level has no records. It throws {@link StoreException} if it cannot tell. */
     long begunThrough(int shard);
 
     /** The tenants on which the directory has a hold now. */

@@ -135,14 +135,15 @@ public final class ShardPurge {
                 throw new StoreException(StoreException.Kind.UNAVAILABLE,
                         "it has been recovered since the purge began");
             }
-            Runnable requireNotOvertaken = () -> requireNotOvertaken(begunThrough.getAsLong());
+            boolean isRecorded = later.rulings().purgedThrough(PurgeRecord.Stage.BEGUN) >= through;
+            Runnable requireNotOvertaken = () -> requireNotOvertaken(
+                    Math.max(begunThrough.getAsLong(), isRecorded ? 0 : PurgeMarks.addedSince(objects, listed)));
             requireNotOvertaken.run();
             Inventory present = Inventory.take(objects, shredder);
             Base swept = plan.swept();
             if (swept != null) {
                 Stream.of(swept, newest, later).flatMap(base -> base.kept().stream()).distinct().forEach(objects::page);
-                PurgeMarks.pointAt(objects,
-                        later.rulings().purgedThrough(PurgeRecord.Stage.BEGUN) >= through ? later : swept);
+                PurgeMarks.pointAt(objects, isRecorded ? later : swept);
             }
             // The heads go before the bodies, since no restore can then start from a base that lacks the removals.
             List<String> deleted = Stream.concat(strayNames.stream(), plan.oldHeads.stream().sorted())

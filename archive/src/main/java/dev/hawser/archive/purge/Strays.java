@@ -7,11 +7,15 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.BodyPage;
 import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.PurgedPage;
+import dev.hawser.archive.volume.Volume;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -22,6 +26,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +48,7 @@ public final class Strays {
         Set<Long> described = new HashSet<>();
         for (Hash digest : names.stream().map(objects::parseBase).filter(Objects::nonNull).toList()) {
             Base base = unlessDamaged(() -> objects.base(digest));
-            Boolean isDuplicate = base == null ? null : unlessDamaged(() -> isIn(live, base));
+            Boolean isDuplicate = base == null ? null : unlessDamaged(() -> isIn(live, base.end()));
             if (base != null && isDuplicate != null) {
                 described.add(base.attempt());
                 if (!isDuplicate || isCertified(base)) {
@@ -49,8 +56,36 @@ public final class Strays {
                 }
             }
         }
-        hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream().map(name -> objectOf(objects, name))
-                .anyMatch(object -> object != null && !described.contains(object.attempt()));
+        hasUnknown = (followsALoss || !lost.isEmpty()) && names.stream()
+                .flatMap(name -> Stream.ofNullable(objectOf(objects, name)))
+                .filter(object -> !described.contains(object.attempt()))
+                .collect(Collectors.groupingBy(ObjectId::attempt)).values().stream()
+                .anyMatch(upload -> !isAbandoned(live, upload));
+    }
+
+    /** Whether an upload that has no base is shown to hold only what the live log has. Its chain says so, or else each of its objects. */
+    private boolean isAbandoned(ArchivedLog live, List<ObjectId> upload) {
+        Predicate<ObjectId> isDuplicate = object -> Boolean.TRUE.equals(unlessDamaged(() -> {
+            List<LogPosition> entries = entries(object);
+            return !entries.isEmpty() && entries.stream().allMatch(entry -> isIn(live, entry));
+        }));
+        return upload.stream().filter(object -> object.number() == 0).anyMatch(isDuplicate)
+                || upload.stream().allMatch(isDuplicate);
+    }
+
+    private List<LogPosition> entries(ObjectId object) {
+        byte[] bytes = objects.read(object, 0, 2 * Volume.MAX_BYTES);
+        List<LogPosition> entries = new ArrayList<>();
+        for (WireReader in = new WireReader(bytes); in.hasMore();) {
+            if (object.number() == 0) {
+                ChainPage.read(objects.cluster(), in).links().forEach(link -> entries.add(link.position()));
+            } else {
+                BodyPage page = BodyPage.read(bytes, in);
+                IntStream.range(0, page.size())
+                        .forEach(at -> entries.add(PurgedPage.entry(objects.cluster(), page.reader(at)).position()));
+            }
+        }
+        return entries;
     }
 
     /** The original that this is, or is an edition of. */
@@ -59,9 +94,9 @@ public final class Strays {
         return edition == null ? objects.parse(name) : edition.edition().original();
     }
 
-    private static boolean isIn(ArchivedLog log, Base base) {
-        long end = base.end().index();
-        return end > 0 && end <= log.base().end().index() && log.slot(end).position().equals(base.end());
+    private static boolean isIn(ArchivedLog log, LogPosition entry) {
+        long index = entry.index();
+        return index > 0 && index <= log.base().end().index() && log.slot(index).position().equals(entry);
     }
 
     public boolean mayBeLostHistory() {

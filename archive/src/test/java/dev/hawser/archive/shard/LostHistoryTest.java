@@ -5,12 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.volume.Volume;
 import dev.hawser.directory.topology.Era;
+import dev.hawser.protocol.archive.ObjectId;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a purge does with objects that its chain of bases does not name. */
 class LostHistoryTest {
@@ -29,6 +35,27 @@ class LostHistoryTest {
 
         Set<String> abandoned = addLostVolume(false);
         assertFalse(removing.purge().hasOtherHistory(), "nothing has been given up since the last purge");
+        assertTrue(Collections.disjoint(abandoned, removing.stored.keySet()));
+    }
+
+    /** A leader may die before or after it has uploaded the chain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butAnUploadOfWhatTheLogHasIsNoLostHistory(boolean hasChain) {
+        SampleShard shard = removing.shard;
+        shard.term = 1L << Era.TERM_BITS;
+        Volume volume = shard.volume(true, 1, () -> shard.anyEvents(3));
+        shard.archive(volume);
+        List<String> abandoned = IntStream.rangeClosed(hasChain ? 0 : 1, shard.base.layout().owners().size())
+                .mapToObj(number -> {
+                    String name = shard.objects.name(new ObjectId(7, number));
+                    removing.stored.put(name,
+                            removing.stored.get(shard.objects.name(new ObjectId(shard.base.attempt(), number))));
+                    return name;
+                }).toList();
+        removing.erase(0, "s3");
+
+        assertFalse(removing.purge().hasOtherHistory());
         assertTrue(Collections.disjoint(abandoned, removing.stored.keySet()));
     }
 

@@ -64,12 +64,16 @@ public final class ArchivePurge extends AdminCommand {
     @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
     private boolean dropsLostHistory;
 
+    @Option(names = "--end-lost-holds", description = "With --drop-lost-history: also end the holds of a tenant that a recovery lost, and that was created again. This takes the authority file.")
+    private boolean endsLostHolds;
+
     @Mixin
     private StoreOptions stores = new StoreOptions();
 
     @Override
     protected void checkUsage() {
         requireRange("--timeout", seconds, 1, Integer.MAX_VALUE);
+        requireUsage(dropsLostHistory || !endsLostHolds, "--end-lost-holds goes with --drop-lost-history");
         requireUsage(!stores.namesServer(), "a purge takes the endpoint and the region from the cluster");
     }
 
@@ -81,11 +85,17 @@ public final class ArchivePurge extends AdminCommand {
             throw CliException.failed(
                     "a drill cannot purge, in case its archive is the real one under another name; delete the drill and its copy instead");
         }
+        if (endsLostHolds) {
+            admin.authority();
+        }
+        Purge.Drops drops = endsLostHolds
+                ? Purge.Drops.LOST_HISTORY_AND_ITS_HOLDS
+                : dropsLostHistory ? Purge.Drops.LOST_HISTORY : Purge.Drops.NOTHING;
         Hash cluster = TrustRoots.clusterOf(root());
         try (ObjectStore store = stores.open(location, cluster)) {
             Shredder shredder = stores.shredder(location, cluster);
             report(new Purge(new Site(admin, status.level(), location, store, shredder), store, shredder,
-                    dropsLostHistory,
+                    drops,
                     RANDOM.nextLong()).run(status.topology().shards().boxed().collect(Collectors.toSet())));
         }
     }
@@ -193,6 +203,9 @@ public final class ArchivePurge extends AdminCommand {
         public long begunThrough(int shard) {
             Deadline deadline = deadline();
             try {
+                if (level < Build.FIFTH_LEVEL && presentLevel() < Build.FIFTH_LEVEL) {
+                    return 0;
+                }
                 do {
                     List<PurgeProgress> answers = Wipes.progress(admin.client(), shard, members(shard));
                     if (!answers.isEmpty()) {
@@ -204,6 +217,10 @@ public final class ArchivePurge extends AdminCommand {
                 Thread.currentThread().interrupt();
             }
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "no majority of its members answers");
+        }
+
+        private synchronized int presentLevel() throws InterruptedException {
+            return Waiting.outlast(deadline(), admin::status).level();
         }
 
         private List<Integer> members(int shard) {

@@ -140,6 +140,7 @@ class GoneTest {
             copyFolders(cluster, "before");
             cluster.ok("archive purge");
             copyFolders(cluster, "after");
+            cluster.ok("archive purge");
             putBack(cluster, "before");
             cluster.refused("node vouch --accept-loss --put-back --timeout 30",
                     "nothing was recovered, since the copies of shard 0");

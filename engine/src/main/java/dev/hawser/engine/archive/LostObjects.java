@@ -79,7 +79,8 @@ final class LostObjects {
         }
         retryAt.put(id, loop.now() + Long.MAX_VALUE / 2);
         lane.run(id, Urgency.REDUNDANCY,
-                new VolumeRebuild(loop, proofs, publisher, set.histories.objects(id),
+                new VolumeRebuild(loop, proofs, publisher,
+                        WakefulStore.around(set.histories.objects(id), loop.platform),
                         newest == null ? null : new Certified(newest, shard.committed()), lost, entry, volume),
                 () -> !shard.isDropped(), wrote -> {
                     boolean mended = Boolean.TRUE.equals(wrote);

@@ -57,7 +57,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         this.sweepsFrom = sweepsFrom;
         level = loop.directory.level();
         this.proofs = proofs;
-        this.objects = objects;
+        this.objects = WakefulStore.around(objects, loop.platform);
         this.newest = newest;
         this.committed = committed;
         this.mostBytes = mostBytes;

@@ -149,7 +149,9 @@ final class VolumeRebuild implements Supplier<@Nullable Boolean> {
                 : loop.store.trims().kept(objects.shard(), object);
     }
 
+    /** Throws if the cluster has gone on in a later era or at another place, whose purges this node cannot see. */
     private long purgedThrough() {
+        purges.gate().requireCurrent();
         return Math.max(loop.store.rulings(objects.shard()).purgedThrough(PurgeRecord.Stage.BEGUN),
                 purges.mayHaveReached());
     }

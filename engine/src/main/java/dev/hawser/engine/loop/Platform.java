@@ -24,6 +24,11 @@ public interface Platform {
      */
     long awakeNanos();
 
+    /** How often the whole process has been unable to run for seconds on end, if that can be known. From any thread. */
+    default long longPauses() {
+        return 0;
+    }
+
     /** The CPU time that the calling thread has had, for pricing its work. */
     long cpuNanos();
 

@@ -6,6 +6,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import java.util.function.Consumer;
@@ -30,7 +31,8 @@ final class Approver {
     /** A removal or a purge is judged only by a directory that is as new as the request, so a withdrawn right or rule is known. */
     void consider(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
             Consumer<Reply.Failure> refused) {
-        if (!(request.ruling() instanceof Removal || request.ruling() instanceof PurgeRecord)) {
+        if (!(request.ruling() instanceof Removal || request.ruling() instanceof PurgeRecord
+                || PurgeOrders.lostName(request.ruling()) != null)) {
             judge(shard, request, approved, refused);
         } else if (waiting == MOST_WAITING) {
             refused.accept(IN_DOUBT);

@@ -57,7 +57,7 @@ final class Objections {
         } else if (ruling instanceof PurgeRecord record) {
             return isAdmins(record, order) ? to(record) : NOT_ORDERED;
         } else if (lost != null) {
-            return isAdmins(ruling, order) ? toLossOf(ruling.tenantId(), lost) : NOT_ORDERED;
+            return isAdmins(ruling, order) ? toLossOf(ruling, lost) : NOT_ORDERED;
         } else if (tenant == null || !tenant.id().equals(ruling.tenantId()) || !tenant.shards().contains(shard.id)) {
             return NOT_ORDERED;
         }
@@ -80,17 +80,16 @@ final class Objections {
         return signer != null && signer.admin();
     }
 
-    /** No order can name a lost tenant's own hold. That lasts until one has been released from the tenant which took its name. */
-    private Reply.@Nullable Failure toLossOf(Id128 id, String name) {
-        TenantRules heir = directory.rules().of(name);
+    /** A hold on the tenant that took its name may be meant for the lost one's events too. */
+    private Reply.@Nullable Failure toLossOf(Ruling ruling, String name) {
+        Id128 id = ruling.tenantId();
         if (directory.tenants().stream().anyMatch(tenant -> tenant.id().equals(id))) {
             return NOT_ORDERED;
-        } else if (!heir.holds().isEmpty()) {
+        } else if (!directory.rules().of(name).holds().isEmpty()) {
             return Reply.Failure.of(ErrorCode.HELD, "there is a hold on tenant " + name);
         }
-        return heir.released().isEmpty() && rulings.of(id).stream().anyMatch(each -> each.ruling() instanceof Hold)
-                ? Reply.Failure.of(ErrorCode.HELD,
-                        "the lost tenant had a hold; to end it, add a hold to tenant " + name + " and release that")
+        return ruling instanceof Removal removal && rulings.stopping(removal) != null
+                ? Reply.Failure.of(ErrorCode.HELD, "it had a hold, which only --end-lost-holds ends")
                 : null;
     }
 

@@ -127,6 +127,10 @@ public final class NodeThreads implements AutoCloseable {
         return pauseMeter.awakeNanos();
     }
 
+    public long longPauses() {
+        return pauseMeter.longPauses();
+    }
+
     public EventLoop engine() {
         return engines.next();
     }

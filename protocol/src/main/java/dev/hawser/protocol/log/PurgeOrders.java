@@ -10,7 +10,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** An admin's signature on a ruling that a purge needs: a {@link PurgeRecord}, or the deletion of a tenant that the directory has lost. */
+/** An admin's signature on a ruling that a purge needs: a {@link PurgeRecord}, or the deletion of a tenant that the directory has lost, or of its hold. */
 public final class PurgeOrders {
     private static final String LOST = " (lost)";
 
@@ -21,12 +21,16 @@ public final class PurgeOrders {
         return Removal.ofTenant(id, name + LOST, "archive purge");
     }
 
-    /** The name that the tenant had, or null if the ruling is not such a deletion. */
+    public static Hold releaseOfLost(Hold hold) {
+        return new Hold(hold.tenantId(), hold.tenant() + LOST, hold.id(), hold.prefix(), false);
+    }
+
+    /** The name that the tenant had, or null if the ruling is neither of those. */
     public static @Nullable String lostName(Ruling ruling) {
         String name = ruling.tenant();
-        return ruling instanceof Removal removal && removal.scope() == Removal.Scope.TENANT && name.endsWith(LOST)
-                ? name.substring(0, name.length() - LOST.length())
-                : null;
+        boolean isOfKind = (ruling instanceof Removal removal && removal.scope() == Removal.Scope.TENANT)
+                || (ruling instanceof Hold hold && !hold.held());
+        return isOfKind && name.endsWith(LOST) ? name.substring(0, name.length() - LOST.length()) : null;
     }
 
     public static Hash digest(Ruling ruling, EraseOrder order, Hash cluster, int shard) {

@@ -29,6 +29,15 @@ public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash
         GONE
     }
 
+    /**
+     * Of two that have begun through the same entry in one history, the first stays. The second deletes nothing that a copy from between
+     * them needs, so it must not stop a recovery from one.
+     */
+    boolean replaces(PurgeRecord earlier) {
+        return swept > earlier.swept || (swept == earlier.swept
+                && (stage == Stage.GONE || era != earlier.era || !history.equals(earlier.history)));
+    }
+
     @Override
     public Id128 tenantId() {
         return OWNER;

@@ -53,17 +53,18 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
 
     private Rulings withPurge(long index, PurgeRecord record) {
         List<Standing> kept = new ArrayList<>(of(PurgeRecord.OWNER));
-        if (record.swept() < purgedThrough(record.stage()) || kept.stream().anyMatch(old -> old.index >= index)) {
+        PurgeRecord last = purge(record.stage());
+        if ((last != null && !record.replaces(last)) || kept.stream().anyMatch(old -> old.index >= index)) {
             return this;
         }
-        kept.removeIf(old -> old.ruling.equals(purge(record.stage())));
+        kept.removeIf(old -> old.ruling.equals(last));
         kept.add(new Standing(index, record));
         Map<Id128, List<Standing>> next = new HashMap<>(byTenant);
         next.put(PurgeRecord.OWNER, List.copyOf(kept));
         return new Rulings(lastRemoval, lastHold, Map.copyOf(next), times);
     }
 
-    /** The newest of the records of this stage that reach furthest. */
+    /** The record of this stage that no other {@link PurgeRecord#replaces}. */
     public @Nullable PurgeRecord purge(PurgeRecord.Stage stage) {
         for (Standing standing : of(PurgeRecord.OWNER)) {
             if (standing.ruling instanceof PurgeRecord record && record.stage() == stage) {

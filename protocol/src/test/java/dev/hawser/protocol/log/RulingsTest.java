@@ -74,6 +74,7 @@ class RulingsTest {
                 .with(11, purge(PurgeRecord.Stage.BEGUN, 5)).with(12, purge(PurgeRecord.Stage.GONE, 5));
         assertEquals(9, rulings.purgedThrough(PurgeRecord.Stage.BEGUN));
         assertEquals(5, rulings.purgedThrough(PurgeRecord.Stage.GONE));
+        assertEquals(rulings, rulings.with(13, purge(PurgeRecord.Stage.BEGUN, 9)), "a purge with nothing new");
         assertEquals(rulings, rulings.with(10, purge(PurgeRecord.Stage.BEGUN, 9)));
         assertEquals(rulings, WireReader.whole(rulings.write(new WireWriter()).toBytes(), Rulings::read));
     }

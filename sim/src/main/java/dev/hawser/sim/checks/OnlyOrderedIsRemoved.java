@@ -109,7 +109,7 @@ final class OnlyOrderedIsRemoved extends Check {
                 case PREFIX -> shortestMillis.containsKey(List.of(removal.tenant(), removal.name()));
                 case TENANT -> rules.isDeleted() || world.purgeOrders.contains(removal);
             };
-            case Hold hold -> rules.released().contains(hold.id())
+            case Hold hold -> world.purgeOrders.contains(hold) || rules.released().contains(hold.id())
                     || (hold.held() && rules.holds().stream().anyMatch(held -> held.id().equals(hold.id())));
             case TimeMark _ -> true;
             case PurgeRecord record -> world.purgeOrders.contains(record);

@@ -73,11 +73,15 @@ public final class PurgeCommand implements PurgeSite {
     private @Nullable String trouble = "it does not end";
 
     public PurgeCommand(World world, boolean dropsLostHistory, Pace pace, Runnable ended) {
+        this(world, dropsLostHistory ? Purge.Drops.LOST_HISTORY : Purge.Drops.NOTHING, pace, ended);
+    }
+
+    public PurgeCommand(World world, Purge.Drops drops, Pace pace, Runnable ended) {
         this.world = world;
         this.pace = pace;
         strand = new Strand(world.scheduler);
         PacedStore store = new PacedStore();
-        Purge purge = new Purge(this, store, store, dropsLostHistory, world.dice.nextLong());
+        Purge purge = new Purge(this, store, store, drops, world.dice.nextLong());
         strand.start(() -> {
             try {
                 Purge.Result result = purge

@@ -4,8 +4,10 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
@@ -15,9 +17,12 @@ import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.archive.purge.Purge;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -27,10 +32,12 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -201,6 +208,57 @@ class GivenUpEventsTest {
             Stage.assertRefused(read.apply(token), ErrorCode.LOST_IN_RESTORE);
             Stage.assertRefused(read.apply(token.substring(4)), ErrorCode.BAD_TOKEN);
             Stage.assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.BAD_TOKEN);
+        });
+    }
+
+    @Test
+    void aLostTenantsEventsArePurgedOnlyOnRequestAndNothingIsGoneBefore() {
+        play(s -> {
+            loseTenant(s);
+            new Archivist(s.world, s.operator).setArchive();
+            BooleanSupplier isStored = () -> Archiving.objects(s).values().stream()
+                    .anyMatch(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("second"));
+            Removing removing = new Removing(s);
+            s.run(2 * SECOND);
+            removing.erase("unused");
+            assertNull(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}));
+            assertTrue(isStored.getAsBoolean(), "no removal can be meant for it yet");
+
+            createTenant(s);
+            Id128 hold = new Id128(1, 2);
+            assertNull(removing.order(new Change.PlaceHold(LATE_TENANT, hold, "")));
+            assertTrue(String.valueOf(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}))
+                    .contains("earlier tenant"));
+            assertNull(removing.order(new Change.ReleaseHold(LATE_TENANT, hold)));
+            assertTrue(String.valueOf(PurgeRecordsTest.purge(s, Purge.Drops.NOTHING, (_, _) -> {}))
+                    .contains("--drop-lost-history"));
+            assertTrue(isStored.getAsBoolean());
+
+            assertNull(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}));
+            assertFalse(isStored.getAsBoolean());
+            assertEquals(1, s.read(s.d, null).head(), "the shard has lost nothing of another tenant's");
+        });
+    }
+
+    @Test
+    void aLostTenantsOwnHoldEndsOnlyByName() {
+        play(s -> {
+            Change hold = new Change.PlaceHold(LATE_TENANT, new Id128(1, 2), "");
+            loseTenant(s, () -> {
+                s.operator.order(hold);
+                s.run(4 * SECOND);
+            });
+            new Archivist(s.world, s.operator).setArchive();
+            createTenant(s);
+            Removing removing = new Removing(s);
+            assertNull(removing.order(new Change.PlaceHold(LATE_TENANT, new Id128(3, 4), "other")));
+            assertNull(removing.order(new Change.ReleaseHold(LATE_TENANT, new Id128(3, 4))));
+            assertNull(removing.order(new Change.DeleteTenant(LATE_TENANT)));
+            s.run(5 * SECOND);
+
+            assertTrue(String.valueOf(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}))
+                    .contains("earlier tenant"));
+            assertNull(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY_AND_ITS_HOLDS, (_, _) -> {}));
         });
     }
 

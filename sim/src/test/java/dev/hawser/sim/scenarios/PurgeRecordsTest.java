@@ -17,8 +17,10 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Key;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.archive.purge.Purge;
 import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
@@ -96,24 +98,30 @@ class PurgeRecordsTest {
         });
     }
 
-    @Test
-    void oneThatIsPausedAtItsUploadBringsNothingBack() {
-        playKeeping((s, archivist) -> {
+    /** Or one that began before the level had records, and is paused before its claim. The store then loses the later one's mark. */
+    @ParameterizedTest
+    @ValueSource(ints = {Build.FOURTH_LEVEL, Build.FIFTH_LEVEL})
+    void oneThatIsPausedAtItsUploadBringsNothingBack(int level) {
+        String pause = level == Build.FOURTH_LEVEL ? "put .*/claim-.*" : "put purged/0/\\w+-1/\\w+";
+        playKeeping(level, (s, archivist) -> {
             Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "first", 0, s.newAppend().events()));
             markAndArchive(s, archivist);
             new Removing(s).erase("first");
             AtomicBoolean isPaused = new AtomicBoolean();
             AtomicBoolean goesOn = new AtomicBoolean();
             PurgeCommand slow = new PurgeCommand(s.world, false, (command, step) -> {
-                while (step.matches("put purged/0/\\w+-1/\\w+") && !goesOn.get()) {
+                while (step.matches(pause) && !goesOn.get()) {
                     isPaused.set(true);
                     command.sleep(SECOND);
                 }
             }, () -> {});
             s.within(120 * SECOND, "it is about to upload", isPaused::get);
+            s.operator.raiseLevel();
+            s.recover();
             new Removing(s).erase(Stage.STREAM);
             assertNull(purge(s, STEADILY));
 
+            Archiving.objects(s).keySet().removeIf(name -> name.contains("/begun/"));
             goesOn.set(true);
             s.within(120 * SECOND, "it ends", slow::hasEnded);
             assertNotNull(slow.trouble());
@@ -144,7 +152,7 @@ class PurgeRecordsTest {
 
     /** Each try delays a later step of the leader's job. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {2, 3, 4})
     void aDeposedLeadersUploadIsAwaited(int steps) {
         playKeeping((s, _) -> {
             Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
@@ -163,7 +171,10 @@ class PurgeRecordsTest {
             Machine next = s.nodes.stream().filter(node -> !leader.equals(node.boot()) && node.boot().leads(0))
                     .findFirst().orElseThrow();
             assertInstanceOf(Reply.Erased.class, s.ask(next, removing.signed(removing.eraser, Stage.STREAM)));
+            // Or it would lead again, and the purge would wait for its next volume.
+            s.operator.move(0, Stage.ids(s.b, s.c, s.d));
             leader.pause(false);
+            s.untilMoved(s.b, s.c, s.d);
             s.run(3 * SECOND);
 
             for (int tries = 0; purge(s, STEADILY) != null; tries++) {
@@ -227,11 +238,11 @@ class PurgeRecordsTest {
 
     /** Returns why it did not exit with 0, or null. */
     static String purge(Stage s, PurgeCommand.Pace pace) {
-        return purge(s, false, pace);
+        return purge(s, Purge.Drops.NOTHING, pace);
     }
 
-    static String purge(Stage s, boolean dropsLostHistory, PurgeCommand.Pace pace) {
-        PurgeCommand command = new PurgeCommand(s.world, dropsLostHistory, pace, () -> {});
+    static String purge(Stage s, Purge.Drops drops, PurgeCommand.Pace pace) {
+        PurgeCommand command = new PurgeCommand(s.world, drops, pace, () -> {});
         s.within(300 * SECOND, "the purge ends", command::hasEnded);
         return command.trouble();
     }

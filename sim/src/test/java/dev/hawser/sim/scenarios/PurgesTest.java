@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 /** A purge takes out of the store what was removed, and never the only copy of anything else. */
 class PurgesTest {
     private static final String NEIGHBOUR = "neighbour";
-    private static final String EDITION = "purged/0/\\w+-1/.*";
+    private static final String EDITION = "purged/0/\\w+-1/\\w+";
 
     @Test
     void anOriginalStaysUntilItsEditionHasBeenReadBack() {
