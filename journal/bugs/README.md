@@ -7,60 +7,77 @@ names. Files of earlier releases use other letters. All testers and readers were
 
 ## Open, worst first
 
-A row with no test named has no expected failure yet.
+A row with no test named has no expected failure yet. A dagger marks a proof that no fix exists.
 
 | Kind | Row | What is open | Cause, or the next step |
 |---|---|---|---|
-| Loss | D13, X2 | A put-back after the archive has moved loses later holds and revocations, if the old place has no sign of the move. Otherwise it is refused. | `RecoveryArchiveOperations.protections` reads only the old place. Whole bundles are untested. A put-back also keeps no freeze or deletion. |
-| Loss | D8 | One lost object of the directory hides later ones from a restart (`PutBackTest`). | `Sequels.deltas` |
-| Loss | D9 | A shard whose certificates are all missing verifies and restores as empty (`PutBackTest`). | `CutFinder` looks only at certificates. [An idea](d9-restore-and-verify-miss-what-is-there.md). |
-| Loss | D15 | A large bad record misses the dead letters after a transformation such as `DropHeaders`. A remade topic's identical record is dropped. | `BadRecords.report` measures the transformed record. |
-| Loss | D3, D7 | All members rebuilt, with no archive (`LostMajorityTest`). An older roster, beside nodes added since (`CutOffNodesTest`). | Their files argue that no fix is possible. No second reader has checked D3's argument. |
-| Loss | D8, D10 | A move between S3 servers leaves no sign in the old place. An earlier command's late orders are voided only by date, and only for rules and freezes. | |
-| Gone | G1's forged mark of a true base (`ShardPurgeTest`); G3's `filters` and `occurred_at`; G4; G5; G7's two exports; G9 | As listed | The purge's progress must become committed records, at level 5. [The design](../purge-records.md) has had no second reader. |
-| Gone | G10 | Expiry waits after most clocks were fast (`RemovalOrdersTest`). | [One fix lost data, and was undone](g10-events-outlive-their-retention.md). |
-| Wrong | new, from E11's fix | After a recovery, TypeScript sends its kept unknown append before the replayed ones. | `Appends.#settleDoubt` has no guard of the history. |
-| Wrong | E9 | `StringConverter` merges keys that are not UTF-8. | `UnsafeSettings.ofSink` accepts it. [More](e9-connectors-store-wrong-data.md). |
-| Wrong | E2's repeat (`GapsTest`); E3; E4's page; E5's `feed` call and usage; J21, J24, J28, J30, J35 | As listed | Readers need one owner, and a test against a plain model. [E2 needs a format](e2-feed-by-time-beside-a-gap.md). |
-| Wrong | E7's late commit (`RemovalOrdersTest`); E8's partition, fast clock and failed sync; E12's OpenAPI receipt; J34 (`RemovedAnswersTest`) | As listed | J34 needs a flag in the base, at level 5. |
-| Security | X2's old command; J42; J45; parts of J43 and J44 | As listed | Not tried, but for those parts. |
-| Refusal | new, from E5's fix | An exported event of about 1 MiB of indented JSON does not import. Spaces around a value are still dropped. | It is printed twice, and a line holds 2 MiB. |
-| Stall | N2 to N5; N7 | As listed | Not begun. |
-| Stall | new | `usage` after erasures holds a neighbour's feed for 17 s. A list of 1,000 lagging positions never answers, and is read on after its caller has left. | Of N2's kind: `RemovedUsage` bounds steps and not bytes; `Positions.list` has no deadline. |
-| Stall | N6 | `frames-in-flight` has not been run since Y1's fix. | |
-| Stall | new | [A full disk spends its last reserve](full-disk-spends-its-last-reserve.md). [An abandoned move hides nodes](abandoned-move-hides-nodes.md). | A pause that was added makes `FullDisksTest`'s seeds pass, and is no fix. |
-| Checks | Y2, Y3, Y5 to Y7; Y4 but for J92, J96 and J99 | As listed | The simulator's purge now survives a failed listing, but Y2's seeds were not rerun. |
+| Loss | D3 | Below level 5 and with no archive, a shard whose members are all rebuilt begins again. | [Level 5 records each founding](rebuilt-shard-begins-again.md). |
+| Loss | D7 | With no archive, an older roster beside nodes added since (`CutOffNodesTest`)† | [A second reader checked the proof](d7-older-roster.md). |
+| Loss | D8, D13 | Whole bundles from before `archive set`, or from before a move that left no sign, serve until the put-back's command notices. | [They know of no place to ask](old-place-and-old-era-pass-for-current.md). |
+| Loss | D10 | Late orders below level 5, or from an earlier command with a wrong clock | Those name no entry. |
+| Loss | D15 | The sink drops a remade topic's identical record (`SinkIT`). | [A design outside Connect's interface](d15-sink-drops-records.md) is not built. |
+| Leak | X2 | Between a put-back and its command, a shard apart from the directory serves a key that the archive revokes (`PutBackTest`). | Not tried |
+| Gone | G3 | `occurred_at` in a node's index (`RemovedAnswersTest`), and in volumes of level 4 (`TenantVolumesTest`) | [The purge must write the index anew](g3-occurred-at-outlives-the-purge.md), which may need a format. |
+| Gone | G6 | A put-back or a recovery undoes an erasure that the archive has and that is not yet purged. | By reading. It should be kept as holds are. |
+| Gone | G4 | An object from a backup, or a late S3 request, stays until the next purge. | [The limits](../purge-records.md#limits) |
+| Gone | G10 | Expiry waits after most clocks were fast (`RemovalOrdersTest`). | [Two fixes lost data, and were undone. A third needs a format](g10-events-outlive-their-retention.md). |
+| Wrong | J24 | An accepted loss skips, if every record of a put-back is lost (`FeedsAcrossHistoriesTest`). | [A design that needs a format](j24-accepted-loss-after-an-unseen-put-back.md) |
+| Wrong | E3 | A feed of all tenants is not told of a lost tenant (`GivenUpEventsTest`). | [More](e3-lost-tenants-cursor-goes-on.md) |
+| Wrong | J35 | The lag gauge misses shards that share no node with the position's (`PositionLagsTest`). | [It needs a peer message](j35-lag-gauge-only-samples.md). |
+| Wrong | D16, E9, E11 | An HTTPS import across a recovery; a dead letter that is also stored; the source's order without transactions; TypeScript's unknown append where it remembers no success | Their files |
+| Wrong | E7 | Orders that destroy nothing, or an earlier command's, can commit late (`RemovalOrdersTest`). | [More](e7-order-reported-as-failed-or-absent.md) |
+| Wrong | J21†, J28†, J30†, new† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`); [a refused append that a recovery stores](recovery-stores-a-refused-append.md) (`OverruledTailTest`) | Their files |
+| Wrong | J25, J34 | Only for what level 4 archived (`ShardPurgeTest`) | Old bases cannot change. |
+| Security | J43, X2 | A drill on a file server's other mount; the command of `dd38d47e` cannot revoke | [More](j43-j45-what-the-limits-cover.md) |
+| Stall | N6 | `frames-in-flight` has not passed. **New since `66bfdd3c`:** `node remove` is refused while two members are seconds behind. | [Keep the first look's mark](n6-frames-in-flight.md). The full size needs the whole machine. |
+| Stall | N5 | `bench/hour` has not been run. Appends fail beside a copy (J50). | Not reproduced |
+| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J70, J74, J76 to J78, J80 to J83; two kinds of save in an outage | Most were not tried. The README names their tests. |
+| Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. | Archiving and later purges go on. |
+| Checks | Y3, Y4, Y6 | The simulator's operator lacks the put-back's protections, the purge's check and last copies. J97, J101. The manual's contradictions about zones, damaged replicas, the rules of compatibility and what needs level 4 were only partly mended. | |
 
 ## Fixed
 
 | Kind | Rows |
 |---|---|
-| Losses | D1, D2, D4 to D6, D11, D12, D14, D16, G1's trim; D3, D7 to D10, D13 and D15 but for the above |
-| Removals | G1's empty marks, G2, G3's spool, G6, G7's kept pages, G8, G10's many retentions and restored ages |
-| Security | X1, X3 to X6, X2 but for the above |
-| Wrong answers | E1, E6, E10, E11; the rest of E2, E4, E5, E7 to E9 and E12 |
-| Stalls and checks | N1, Y1 |
-| New finds | [Expiry after a put-back](expiry-not-paused-without-a-retention.md), [old places and eras](old-place-and-old-era-pass-for-current.md), [`--expect`](expect-passes-without-the-event.md), [erasures on full disks](erasures-eat-the-reserves.md), [parked batches](batches-stall-an-election.md), [a current reader](feed-of-all-never-says-caught-up.md). What testers broke in a fix is in that fix's file. |
+| Losses | D1 to D16 and G1, but for the above |
+| Removals | G2, G5, G7 to G9, J26; G3, G4, G6 and G10 but for the above |
+| Security | X1 to X6 and J42, but for the above. [Stated limits and promises cover J44, J45 and the rest of J43](j43-j45-what-the-limits-cover.md). |
+| Wrong answers | E1 to E12, J29, J31, J33, J105, but for the above |
+| Stalls and checks | N1, N2, N4, N5's archiving and index, most of N3, J63, J71 to J73; Y1, Y2, Y5, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
+| New finds | Each has a file whose name begins with no row's. What testers broke in a fix is in that fix's file. |
 
 ## Gaps in the checks
 
-- **Not seen to fail without their fixes:** the tests of D8, D9, X3, X4, D13's purges, G1's marks, G2, D14 to D16 and E9 to E12; `WaitsTest`; and those of the second fixes to orders. Their scripts did fail before.
-- **Scripts not rerun:** most variants and controls, D8's `RECOVER=1` too; G2's two on old marks; the sink's backward commit; `sink-reorders-after-a-rebalance`; those of E9, E10, E7's ids, E11's `bigint`, and E12's `skip-expired` and `stopped-worker`; the one for erasures on full disks.
-- **No test in the repository:** J8; the alarm for a damaged entry that is set aside; rebuilt members beside a silent store; `node lost` beside blank old nodes; TypeScript's distant and cut-off nodes; X5's saves that are already stored.
-- **No tester has aimed at** the nodes' gate before deletions, `node remove` and drains, the purge's fixes, D9, X1, X2, X4, X5, N1, or the fixes of what testers broke.
-- `sim/plant` was run only for the patches that were added or changed, and not for all of those. `--recover` no longer catches `put-back-cursor-goes-to-the-cut`, though a test does.
-- The simulator's store forges objects only in scripted restarts. Its operator lacks `DirectoryAlignment`, the archive's orders, the purge's check and last copies.
+- **No tester has aimed at** the newest fixes to the connectors, TypeScript, import, export and the gauges; the pacing of appends, full disks and small volumes; the fixes of what the last testers broke; or X1, X4 and X5.
+- **Not seen to fail without their fixes:** J42's two tests and the drill's `archive set`; the signs of a move; J30's; `GapsTest` in its new form; `CommitWaitsTest`; `WaitsTest`; five of the purge's; the second fixes to orders.
+- **No test in the repository:** J8; a purge beside a move; a replaced cluster's scrub; `usage` after erasures; `node lost` beside blank old nodes; X5's saves that are already stored.
+- **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. Those of D1 to D9 were not rerun after the later fixes to restarts.
+  Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace. Two need a new step:
+  `signup-retry-gets-anothers-key` now gets a definite 503, and in `restore-takes-revoked-copy` the two copied nodes wait for the third, which was not traced.
+- `sim/plant` has run only for some new patches. All apply. `--recover` does not catch `put-back-cursor-goes-to-the-cut`, though a test does.
+- `ReadersTest` has no purge, trim or put-back, is not fully deterministic, and missed two finds. Torture never kills a purge. The simulator's store forges no deltas.
+- [The second readers](replaced-tests.md) list the checks that are still looser than they were.
 
 ## Costs
+
+None was timed, but for the table below.
 
 | Fix | Cost |
 |---|---|
 | D8 | A power cut that also takes the store keeps shards down until the store, or an operator, is back. |
-| D4, D5 | Each member reads a volume back before its own trim. At five replicas that is at least 9 bytes fetched for each one archived, where it was 5. This is calculated, and may worsen N5. A member behind a trim waits out the store's outage. |
-| D1 to D3, D5, D7 | Recoveries and removals refuse beside silent nodes, until those are named. |
-| D13 | A shard with a lost history is not purged until that is dropped, which a hold forbids. |
+| D4, D5 | Each member reads a volume back before its own trim. At five replicas that is at least 9 bytes fetched for each one archived, where it was 5. A member behind a trim waits out the store's outage. |
+| D1 to D3, D5, D7 | Recoveries and removals refuse beside silent nodes, until those are named. A new cluster's shards wait for its directory. |
+| D13 | A shard with a lost history is not purged until that is dropped, which a hold forbids. A put-back cannot undo a tenant's deletion. |
+| G4 | A purge cuts four volumes and makes six listings of a shard, where it was two and three. Nothing is gone below level 5, or during a move. |
+| G3 | A feed by time cannot skip archived events that occurred over a day before their append. |
 | G6 | Each erasure forces a volume, and is unknown while the store is down. |
-| X2 | Small extra requests for each page that was read ahead. |
+| E3 | On a shard that was ever restored or recovered, a new position cannot start at the end until a reset creates it. |
+| E5 | `usage` gets 503 until the replica has counted. |
+| E7 | A second entry for each order that destroys events |
+| N2 | A page may end once it has read 16 MiB. |
+| N5 | A node's lasting rate of appends is its rate of archiving. Trims run at normal priority. Less log is kept. |
+| J42 | The operator fetches a line from each node that is enrolled. |
+| X2 | Small extra requests for each page that was read ahead |
 
 `bench/run skewed:50000`, with `TMPDIR=/dev/shm MEASURE=6 SETUP=5 WARMUP=5`, ran three times in turn on 32 cores. It has no archive and no HTTPS, so it shows none of the costs above.
 
@@ -72,35 +89,31 @@ A row with no test named has no expected failure yet.
 
 ## Untried leads
 
-Besides these, J105 to J111 and most leads of the first testers are untried.
+Besides these, J106 to J111 and many leads of the first testers are untried.
 
-**Seen once**
+**Copies, recoveries and restores**
 
-- A purge beside a move and a node's way back said that retired keys had signed a shard's end, with no rotation.
-- `hold add` ran out of time on "still archiving", just after `cluster upgrade`, on overloaded cores.
-- Writes stalled for 38 s before the fixes, and 48 s after, in runs of the promise check on three busy cores.
+- `LastReadings.ofCertified` reads only what the store or its own log certifies. If the store lost later volumes that the others have trimmed, a found disk may drop the last copy.
+- A start ignores `missedRuns` beside an old snapshot. `takePeersAnswer` was not tried beside `--without-archive`, nor a restore without both certificates and bases.
+- `--without-archive` at a place that the archive has left skips the check for purges. A profile whose key is newer than the copies cannot run a put-back.
+- A restore does not name a minority of old nodes that answers. A replaced cluster that runs on can upload new volumes with erased events.
+- Drains beside a damaged store; an upgrade in the middle of a purge; an abandoned swap of addresses; a leader without the store never hands over.
 
-**Copies and recoveries**
+**Purges and orders**
 
-- `LastReadings` counts "no certificate found" as read, and needs a certificate in force, which an idle shard may lack after a rotation.
-- `OverruledLogs` sets a whole log aside after one failed reading, and may stay halted if there is no room.
-- Disks from before `archive set` ask no store.
-- A put-back's required orders are only in memory, it skips holds of tenants made after the copies, and its check for purges reads only the old place.
-- `--from N` applies to every shard. `--dry-run` takes no orders from the archive. A second search for lost tenants can shorten a set-aside file.
-- A restore looks for a running cluster only before it reads. `archive verify` may pass an end that only retired keys signed. `archive set` may accept a copy that a drill wrote to.
-- `node address` records other nodes' waiting moves unchecked. A start ignores `missedRuns` beside an old snapshot.
+- A lost tenant with events only from before level 4, or created again under another name. A purge while the only sound copy's node is silent.
+- A forged mark still counts for a base that an earlier release swept. A forged object in a shard's folder blocks `gone` until it is deleted.
+- Damage in long merges or cold heads. Each erasure fetches all of its shard's heads again. An erasure does not flush the directory.
+- `retention resume` is not announced. `hold release` gives no order if it sees no hold, so it cannot void a late `hold add`.
 
-**Orders**
+**Readers, clients and connectors**
 
-- A flood of erasures, which pay no quota. An erasure does not flush the directory.
-- `hold release` gives no order if it sees no hold, so it cannot void a late `hold add`. `ExpiryPreview` goes by events' times, and expiry by marks.
-- The new command's recoveries against old nodes, which lack `directory-present`.
+- If a dead worker's saves are lost with its events, nobody can be told. A program that loads a position itself, and then starts at the end, skips after that is lost.
+- An exception in a follower's fetch leaves that shard unread. `leave` after a lost joining; tickets across skewed clocks; a fenced save in a recovered tail.
+- A tenant whose name Kafka refuses stops a source with `{tenant}`. `metadata_base64` in a printed event does not import. The TypeScript package of `66bfdd3c` was not run on new nodes.
 
-**Clients and connectors**
+**Stalls**
 
-- `hawser.topic={tenant}-{type}` may let one tenant write to another's topic. The source may change metadata that is not UTF-8, and fail at a recovery despite `hawser.accept.loss`.
-- A repeated `positions.save` draws a new id, so a late first try may undo a reset. `Importer` may forget an unknown outcome after `frozen`.
-- Just after `cluster upgrade`, a node that is behind may give a writer a false `lost_in_restore`. A writer's guard misses a lost tenant, and a recovery between the parts of an HTTPS import.
-- A sink whose converters must change may get `id_conflict` for redeliveries. `Importer.confirm` has no time limit.
-- Never run: forged blocks; pipelined Java appends, groups and the source across a recovery; rotation under a checker.
-- `StoreReader.usage` can read 1 GB a call. `HostedShard.wakeCommitWaits` walks every wait at each commit.
+- Receipts read entries outside their turns, and a payer's lookups are not paced. A retried batch of 1,000 large entries begins again at each try.
+- A store slower than a volume in 20 s counts as down, and paces nothing. A member whose trims fall behind does not slow its leaders.
+- Writes stalled for up to 48 s in runs of the promise check on three crowded cores, before and after the fixes. That was not traced.

@@ -1,5 +1,65 @@
 # The tests that the fixes changed
 
+## From `2c47d8be` to `3669ebf8`
+
+A model read the changed and removed lines of the tests, the simulator, torture, the planted bugs and the bugs' scripts, but for the readers' changes, which it wrote. Of lines that were only added it read
+the simulator's checks and `Disasters`, and searched the rest for ended checks, assumptions and expected failures. It ran nothing but a dry run of each planted patch: all apply. No test file or planted bug was deleted.
+
+### Looser
+
+| Test | No longer checked | To make it strict |
+|---|---|---|
+| `GoneIsGone`, for `Purger.requireGone` | It searches a node's disk only if that node itself says that it is wiped. The old check searched every running member at the end. So a `gone` that did not wait for a node passes. | Search every running member, but for those whose disks the seed has put back since. |
+| `OnlyOrderedIsRemoved`, a tenant's removal | It takes any removal that the purge's own code asked for. A purge that took a live tenant for a lost one would pass. | Also require that the directory has no tenant with that id. |
+| `Purger`, holds | The operator releases all holds whenever a purge names one. That was added when seeds 9 and 77125 of `--erase` stopped there. Nothing checks that there is a lost history, so a false refusal passes. A tester found such a refusal on real nodes. | Release them only if the store has a volume that a recovery or a restore gave up. |
+| `SinkIT`, dead letters | A linger of 500 ms was added so that the counts stay exact. With the default, a letter can be sent twice, and no test shows that. | One case without the linger: each letter once or twice, and none missing. |
+| `SlowPagesTest`, a page of many shards | The test itself tells the window that pages were slow, so it does not show that the client measures that. It has left the server's scheduler, on which the bug showed. | Give the window a clock, and keep a case for the server. |
+| `ShardPurgeTest`, "not gone" | The fixture makes the record whenever there is no damage, so these assertions test the fixture. `PurgeRecordsTest` has the real sequence for its own cases. | Take the spoilt upload and the failed rewrite through the real sequence. |
+| `LostHistoryTest`, an abandoned volume | It required no problem of any kind, and now only no other history. | Also assert no damage. |
+| `NamedHistoriesTest.emptiedFounders…` | It now waits until C has committed the last event, where holding it would do. So the chosen log has no uncommitted tail. | Wait for C's last index. |
+| `known/gone-while-spool-files-hold-the-bytes` | It now kills the purge at its manifest, before anything is called gone. So it passes whatever the spool holds. Its control still judges a whole purge. | Kill it at each step up to its last record, or require `gone` and then search. |
+| The planted `purge-keeps-old-heads` | It names `--erase` in place of `PurgesTest`, with no reason given. | Say why the script no longer catches it, or add one that does. |
+
+### Rightly different
+
+| Test | Change |
+|---|---|
+| `ReadYourWrites`, a short page | It may also end once its entries have 16 MiB, and only at an entry's end. That adds a case to the promise on pages' sizes. |
+| `OnlyProvenEntries` | It takes a second seal of a directory entry from before an accepted loss, only by the same key and only if it verifies. |
+| `Archivist`, `Disasters` | Damage that names a forged object is allowed, since seeds now forge some. Each cut's end is judged as before. The steps differ, so the seeds do. |
+| `ShardPurgeTest.aStubWhoseKeysAreSwappedIsRefused` | It asks for the event by its id, which is refused at level 5 and a known bug below. Reading the entry itself is no longer asked to fail. |
+| `ShardPurgeTest`, marks and unknown objects | The marks of `gone` no longer exist, and `PurgeRecordsTest.noMarkCallsAnythingGone` follows their tests. An unknown object now fails a purge, in `LastLookTest`. |
+| `ArchivePurgeTest`, `StoredRemovalsTest` | A move needs `--done`, and `gone` needs level 5. Both refusals are asserted, and the same searches run. |
+| `SourceIT` | `{tenant}.{type}` is refused, and `{type}` is checked in another case. |
+| `fetch-service.ts` | It saves a receipt through the generated `ReceiptToJSON`. Whether a program that saves it with plain `JSON.stringify` still works is no longer tested. |
+| `StoredFormat1Test`, `FileStoreTest` | The newer format is 6. |
+| `known/lost-tenants-events-outlive-its-deletion` | The recovery gets `--gone` for the silent keeper, and must still succeed. |
+| `connectors/lib/connectors.py` | A tolerant sink gets the two settings for its log, which it now needs. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `LostMajorityTest`, all members rebuilt | A known bug is an assertion, on three seeds. The cut-off case skips seeds in which those nodes are also the whole directory, and nothing shows that case. |
+| `PutBackTest`, `ArchiveProceduresTest`, `RemovedAnswersTest`, `WakingConnectionsTest`, the overtaken purge | Known bugs are assertions, with the same limits. |
+| `SimulationTest` | Seeds of `--erase` must reach `gone`, and a new mode mixes purges with recoveries. |
+| `GoneIsGone`, the store | It searches at each `gone`, and inside compressed pages. |
+| Torture's `Bank` | It reads through the public `feed` call again. |
+| `DrillTest`, `LongTailsTest`, `RulingsTest`, `RetentionTest` | More cases, and the old ones unchanged |
+| `known/empty-purge-mark-makes-an-erasure-gone`, `known/lib/FalsePurge.java` | They plant the same objects, for the new layout. |
+| The other tests and planted bugs | New signatures, or they follow their code. `trust-a-comparison` is written anew, and this reader has not seen it caught. |
+
+### The changes that the last reader had not seen
+
+| Test | Verdict |
+|---|---|
+| `BalanceTest` | As asked: every play now recovers. The known bug may still show on any of the 12 seeds. |
+| `OnlyArchivedIsTrimmed` | Strict: rulings are judged too. |
+| `ReadBackNewsTest` | Strict: the gap is one entry. |
+| `TrimmedMovesTest.andAfterItsLeaderHasRestarted` | Strict: the members go on without the store, so only the bug gives the symptom. |
+| `compare-metadata`, `lost-append-is-a-failure` | Both apply. |
+| `BatcherTest` | Rightly different: no offset of a dropped partition is committed, which cannot pass an unstored record either. The others' are compared exactly. |
+
 ## From `66bfdd3c` to `d655006c`
 
 A model that wrote none of the changes read every changed or removed line of the tests, the simulator, torture, the planted bugs and the bugs' scripts.
@@ -18,7 +78,7 @@ It ran nothing but a dry run of each planted patch. No test file was deleted. Th
 | `FullDisksTest` | Unchanged, but its third seed passes only by a rest in the node that [fixes nothing](full-disk-spends-its-last-reserve.md). | An expected failure over 150 seeds |
 | `LayeringTest` | `archive` may use `peer` and `directory`. No promise depends on it. | Move `StoreGate`. |
 
-The first five have since been changed as the last column says. That reader has not seen those changes, nor the one to `BatcherTest`, which now expects no offset of a dropped partition.
+The first five have since been changed as the last column says.
 
 ### Rightly different, since something now refuses or waits
 
