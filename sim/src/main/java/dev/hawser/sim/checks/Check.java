@@ -59,12 +59,12 @@ public abstract class Check implements Watcher {
         return new Violation(name, what);
     }
 
-    /** A tenant that a node has served, and which must therefore exist. */
     final TenantSalt saltOf(Request.Feed feed) {
         Tenant tenant = feed.tenant() == null ? null : history.directory().tenant(feed.tenant());
         return TenantSalt.of(tenant == null ? null : tenant.id());
     }
 
+    /** A tenant that a node has served, and which must therefore exist. */
     final Tenant tenant(String tenant) {
         return Objects.requireNonNull(history.directory().tenant(tenant), tenant);
     }
