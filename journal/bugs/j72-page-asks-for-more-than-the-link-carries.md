@@ -8,4 +8,5 @@
   A page that took over 1 s on a busy link starts no reading ahead.
 - **Rejected.** Smaller waves. A wave of one shard that is down would fail every page, and its neighbours would never be read.
 - **Tests.** `SlowPagesTest.aPageOfManyShardsAsksForNoMoreThanTheLinkCarries`, which replaces the expected failure, and `silentShardsDoNotKeepAPageFromAskingTheOthers`. Both failed before.
-- **Cost.** A new client's first page of eight shards takes three round trips, not one. Pages that a node makes for HTTPS callers are as before.
+- **Cost.** A new client's first page of eight shards takes three round trips, not one.
+- **Open.** A node that makes a page for an HTTPS caller still asks eight shards at once, however slow its links to its peers. `SlowPagesTest` expects that failure.

@@ -45,7 +45,7 @@ final class Wave {
 
     private void askMore(int atOnce) {
         for (int rank = next(atOnce); rank >= 0; rank = next(atOnce)) {
-            long askedAt = System.nanoTime();
+            long askedAt = link.now();
             CompletableFuture<Boolean> unused = fetch.apply(rank).whenCompleteAsync((came, error) -> {
                 if (error != null) {
                     done.completeExceptionally(error);

@@ -9,6 +9,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.LinkWindow;
 import dev.hawser.client.Scheduler;
+import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,14 +109,20 @@ class SlowPagesTest {
                 null, 1000);
         while (!page.isDone()) {
             runTasks();
-            List<Fetch> fetches = List.copyOf(onTheLink);
-            onTheLink.clear();
-            assertTrue(fetches.size() <= CARRIED, fetches.size() + " pages at once");
-            fetches.forEach(fetch -> fetch.reply.complete(shards.send(fetch.request).join()));
-            // The test takes no time, and each of these pages would take seconds.
-            fetches.forEach(fetch -> link.window.ended(System.nanoTime() - TimeUnit.SECONDS.toNanos(3), true));
+            link.nanos += TimeUnit.SECONDS.toNanos(3);
+            carry();
         }
         assertEquals(16, page.join().events().size());
+    }
+
+    /** A node that makes a page for an HTTPS caller takes its peers to be near. */
+    @Test
+    void aServersPageOfManyShardsAsksForMoreThanTheLinkCarries() {
+        CompletableFuture<FeedBatch> page = feeds.pageAsync(ACME, null, 1000);
+        while (!page.isDone()) {
+            carry();
+        }
+        KnownBug.shows("the link is full", () -> assertDoesNotThrow(page::join));
     }
 
     @Test
@@ -154,7 +161,8 @@ class SlowPagesTest {
     /** Its timers all fire when the test says so. */
     private final class BusyLink implements Scheduler {
         private CompletableFuture<Void> later = new CompletableFuture<>();
-        final LinkWindow window = new LinkWindow();
+        long nanos;
+        final LinkWindow window = new LinkWindow(() -> nanos);
         boolean busy = true;
 
         void passTime() {
