@@ -12,6 +12,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.testkit.KnownBug;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -345,6 +346,22 @@ class SinkIT extends Rig {
         assertDeadLetters("other content", "not JSON", "1048576 bytes", "16384 bytes",
                 "{key}, and this record has none",
                 "is empty", "cannot be '..'", "reserved", "longer than 256");
+    }
+
+    /** A report is tried three times at most. */
+    @Test
+    void withTheProducersOwnLingerNoDeadLetterIsMissing() throws Exception {
+        List<String> values = IntStream.range(0, 20).mapToObj(i -> "{" + i).toList();
+        for (String value : values) {
+            broker.send(name, "a", value);
+        }
+        runSink(values.size(), withDeadLetters("producer.override.linger.ms"));
+        List<String> letters = broker
+                .read(name + "-dead",
+                        records -> records.stream().anyMatch(record -> record.value().equals(values.getLast())))
+                .stream().map(record -> record.value()).toList();
+        assertEquals(values, letters.stream().distinct().toList());
+        assertTrue(values.stream().allMatch(value -> Collections.frequency(letters, value) <= 3), letters::toString);
     }
 
     @Test
