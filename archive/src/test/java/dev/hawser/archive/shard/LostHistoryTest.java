@@ -34,7 +34,9 @@ class LostHistoryTest {
         assertGoesOnlyOnRequest(lost);
 
         Set<String> abandoned = addLostVolume(false);
-        assertFalse(removing.purge().hasOtherHistory(), "nothing has been given up since the last purge");
+        RemovingShard.Result result = removing.purge();
+        assertFalse(result.hasOtherHistory(), "nothing has been given up since the last purge");
+        assertNull(result.damage());
         assertTrue(Collections.disjoint(abandoned, removing.stored.keySet()));
     }
 

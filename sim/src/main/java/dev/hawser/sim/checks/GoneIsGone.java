@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
@@ -57,7 +58,25 @@ public final class GoneIsGone extends Check {
                 .forEach(shard -> searchFrom(world, world.history.log(shard).getLast()));
     }
 
-    /** The same for the log that ends with this entry. */
+    /** The markers of all that has been removed so far. */
+    public static Set<String> removedMarkers(World world) {
+        Set<String> removed = new HashSet<>();
+        IntStream.range(0, world.shape.shards()).forEach(
+                shard -> removed.addAll(removedMarkers(world.history.log(shard).getLast(), Long.MAX_VALUE)));
+        return removed;
+    }
+
+    /** Just after a purge of a sound cluster, no member may have any of these, whatever it says of itself. */
+    public static void searchEveryMember(World world, Set<String> removed) {
+        ((MemoryStore) world.archive.faultless()).objects().forEach((name, bytes) -> requireNone(removed, name, bytes));
+        Topology topology = world.history.directory().topology();
+        world.network.running().stream()
+                .filter(boot -> topology.hasNode(boot.node()) && !topology.node(boot.node()).removed())
+                .forEach(boot -> boot.machine.disk.names().forEach(
+                        name -> requireNone(removed, boot.machine + "'s " + name, boot.machine.disk.contents(name))));
+    }
+
+    /** The same as {@link #searchAgain} for the log that ends with this entry. */
     public static void searchFrom(World world, History.Fact last) {
         for (History.Fact fact = last; fact != null; fact = fact.before) {
             if (fact.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord record

@@ -107,13 +107,18 @@ final class OnlyOrderedIsRemoved extends Check {
             case Removal removal -> switch (removal.scope()) {
                 case STREAM -> erasures.contains(List.of(removal.tenant(), removal.name()));
                 case PREFIX -> shortestMillis.containsKey(List.of(removal.tenant(), removal.name()));
-                case TENANT -> rules.isDeleted() || world.purgeOrders.contains(removal);
+                case TENANT -> rules.isDeleted() || isOfLostTenant(removal, directory);
             };
-            case Hold hold -> world.purgeOrders.contains(hold) || rules.released().contains(hold.id())
+            case Hold hold -> isOfLostTenant(hold, directory) || rules.released().contains(hold.id())
                     || (hold.held() && rules.holds().stream().anyMatch(held -> held.id().equals(hold.id())));
             case TimeMark _ -> true;
             case PurgeRecord record -> world.purgeOrders.contains(record);
         };
+    }
+
+    private boolean isOfLostTenant(Ruling ruling, Directory directory) {
+        return world.purgeOrders.contains(ruling)
+                && directory.tenants().stream().noneMatch(tenant -> tenant.id().equals(ruling.tenantId()));
     }
 
     private boolean isTimely(int shard, Ruling ruling) {

@@ -13,6 +13,7 @@ import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Runs purges two at a time, which pause and die at any step, and moves the archive under them. */
@@ -84,7 +85,9 @@ public final class Purger {
     /** A sound cluster must be purged of every removal so far. A purge that is still paused must then bring nothing back. */
     public void requireGone() {
         world.scheduler.runUntil(() -> !isMoving, 600 * SECOND);
+        Set<String> removed = GoneIsGone.removedMarkers(world);
         purgeUntilGone();
+        GoneIsGone.searchEveryMember(world, removed);
         world.scheduler.runUntil(() -> commands.stream().allMatch(PurgeCommand::hasEnded), 600 * SECOND);
         GoneIsGone.searchAgain(world);
     }
@@ -99,14 +102,14 @@ public final class Purger {
             } else if (tries == TRIES) {
                 throw new Violation("progress", "the cluster is not purged: " + trouble);
             }
-            if (trouble.contains("there is a hold")) {
+            if (trouble.contains("there is a hold") && !world.history.directory().eras().all().isEmpty()) {
                 releaseHolds();
             }
             world.scheduler.run(SECOND);
         }
     }
 
-    /** As the manual says, for a lost history that must go. */
+    /** As the manual says, for what a restore may have given up. */
     private void releaseHolds() {
         world.history.directory().rules().all().forEach(
                 rules -> rules.holds()
