@@ -13,7 +13,7 @@
   | All that followed a move of which the old place had no sign, or `archive set` itself | The authority's folder notes the place before the order is signed (`LastArchiveFile`). A recovery refuses copies that do not lead there, and notes the place that it goes on with. `cluster upgrade` notes an earlier release's move. |
   | Freezes and deletions | They are kept, from histories that go on from the copies. A deletion needs the word of most of the directory's members. |
   | The hold of a tenant that was made after the copies | The tenant is made again, and held. A purge goes by the name. |
-  | The orders, if all nodes restarted before the first leader had appended them | They are in the data folder, and never expire. |
+  | The orders, if all nodes restarted before the first leader had appended them | They are in the data folder, and never expire. Each run from the same copies gives the same ids, since a node that had missed a rerun later froze a tenant again. |
   | Every revocation, if one was of the last lasting admin | A stand-in with no key takes its place first. |
 
 - **Tests.** Those, and `PutBackKeysTest.theArchivesHoldsAndRevocationsAreKept`.

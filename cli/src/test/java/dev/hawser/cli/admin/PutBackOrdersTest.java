@@ -102,7 +102,10 @@ class PutBackOrdersTest {
             try (Admin admin = Admin.connect(cluster.profile)) {
                 ClusterStatus status = admin.survey();
                 new RecoveryCalls(admin).halt(1, List.of(1, 2, 3), List.of(Shards.DIRECTORY));
-                var _ = KeptProtections.handOver(admin, status, List.of(new Change.SetFrozen("acme", true)), null);
+                List<Change> freeze = List.of(new Change.SetFrozen("acme", true));
+                // A second run's must be the same orders, which are applied once.
+                assertEquals(KeptProtections.handOver(admin, status, freeze, null),
+                        KeptProtections.handOver(admin, status, freeze, null));
             }
             cluster.stop(1, 2, 3);
             cluster.start(1, 2, 3);
