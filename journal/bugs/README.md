@@ -26,12 +26,13 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Wrong | J35 | The lag gauge misses shards that share no node with the position's (`PositionLagsTest`). | [It needs a peer message](j35-lag-gauge-only-samples.md). |
 | Wrong | D16, E9, E11 | An HTTPS import across a recovery; a dead letter that is also stored; the source's order without transactions; TypeScript's unknown append where it remembers no success | Their files |
 | Wrong | E7 | Orders that destroy nothing, or an earlier command's, can commit late (`RemovalOrdersTest`). | [More](e7-order-reported-as-failed-or-absent.md) |
-| Wrong | J21†, J28†, J30†, new† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`); [a refused append that a recovery stores](recovery-stores-a-refused-append.md) (`OverruledTailTest`) | Their files |
+| Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | It could set that tail aside, and acknowledged events with it. |
+| Wrong | J21†, J28†, J30† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`) | A second reader checked J21's and J30's. |
 | Wrong | J25, J34 | Only for what level 4 archived (`ShardPurgeTest`) | Old bases cannot change. |
 | Security | J43, X2 | A drill on a file server's other mount; the command of `dd38d47e` cannot revoke | [More](j43-j45-what-the-limits-cover.md) |
 | Stall | N6 | `frames-in-flight` has not passed. **New since `66bfdd3c`:** `node remove` is refused while two members are seconds behind. | [Keep the first look's mark](n6-frames-in-flight.md). The full size needs the whole machine. |
 | Stall | N5 | `bench/hour` has not been run. Appends fail beside a copy (J50). | Not reproduced |
-| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J70, J74, J76 to J78, J80 to J83; two kinds of save in an outage | Most were not tried. The README names their tests. |
+| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J70, J72 over HTTPS, J74, J76 to J78, J80 to J83; two kinds of save in an outage | Most were not tried. The README names their tests. |
 | Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. | Archiving and later purges go on. |
 | Checks | Y3, Y4, Y6 | The simulator's operator lacks the put-back's protections, the purge's check and last copies. J97, J101. The manual's contradictions about zones, damaged replicas, the rules of compatibility and what needs level 4 were only partly mended. | |
 
@@ -43,12 +44,12 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Removals | G2, G5, G7 to G9, J26; G3, G4, G6 and G10 but for the above |
 | Security | X1 to X6 and J42, but for the above. [Stated limits and promises cover J44, J45 and the rest of J43](j43-j45-what-the-limits-cover.md). |
 | Wrong answers | E1 to E12, J29, J31, J33, J105, but for the above |
-| Stalls and checks | N1, N2, N4, N5's archiving and index, most of N3, J63, J71 to J73; Y1, Y2, Y5, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
+| Stalls and checks | N1, N2, N4, N5's archiving and index, most of N3, J63, J71, J73, J72 in Java; Y1, Y2, Y5, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
 | New finds | Each has a file whose name begins with no row's. What testers broke in a fix is in that fix's file. |
 
 ## Gaps in the checks
 
-- **No tester has aimed at** the newest fixes to the connectors, TypeScript, import, export and the gauges; the pacing of appends, full disks and small volumes; the fixes of what the last testers broke; or X1, X4 and X5.
+- **No tester has aimed at** the newest fixes to the connectors, TypeScript, import, export and the gauges; the pacing of appends, full disks and small volumes; the fixes of what the last testers broke; or X1, X4 and X5. The two scripts on a lost tenant's holds were not rerun after their fix.
 - **Not seen to fail without their fixes:** J42's two tests and the drill's `archive set`; the signs of a move; J30's; `GapsTest` in its new form; `CommitWaitsTest`; `WaitsTest`; five of the purge's; the second fixes to orders.
 - **No test in the repository:** J8; a purge beside a move; a replaced cluster's scrub; `usage` after erasures; `node lost` beside blank old nodes; X5's saves that are already stored.
 - **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. Those of D1 to D9 were not rerun after the later fixes to restarts.

@@ -20,6 +20,8 @@ the simulator's checks and `Disasters`, and searched the rest for ended checks, 
 | `known/gone-while-spool-files-hold-the-bytes` | It now kills the purge at its manifest, before anything is called gone. So it passes whatever the spool holds. Its control still judges a whole purge. | Kill it at each step up to its last record, or require `gone` and then search. |
 | The planted `purge-keeps-old-heads` | It names `--erase` in place of `PurgesTest`, with no reason given. | Say why the script no longer catches it, or add one that does. |
 
+Since then their authors have changed `GoneIsGone`, `OnlyOrderedIsRemoved`, `SinkIT`, `SlowPagesTest`, `LostHistoryTest` and `NamedHistoriesTest` as the last column says, and `Purger` in part. Nobody has reread those.
+
 ### Rightly different
 
 | Test | Change |
@@ -48,6 +50,18 @@ the simulator's checks and `Disasters`, and searched the rest for ended checks, 
 | `DrillTest`, `LongTailsTest`, `RulingsTest`, `RetentionTest` | More cases, and the old ones unchanged |
 | `known/empty-purge-mark-makes-an-erasure-gone`, `known/lib/FalsePurge.java` | They plant the same objects, for the new layout. |
 | The other tests and planted bugs | New signatures, or they follow their code. `trust-a-comparison` is written anew, and this reader has not seen it caught. |
+
+### The readers' changes, by another model
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReadYourWrites.checkFeed`, a page's anchors | Each had to equal its entry's. It may now be that or the salted one, at any level. | Slightly looser. A node that leaves the salt out at level 5, or adds it below, passes. The check also uses the product's own `TenantSalt`. To be strict: require the salted anchor once the serving node is at level 5, and the plain one before. |
+| `ReadYourWrites.holds`, `OneHistory.hasEntry` | A reader's cursor may be plain or salted. | Rightly different: a cursor from before the upgrade has no salt. Both still need the hash of that very entry. |
+| `GapsTest.aPlaceWithinAnEntryOutlivesAnErasure` | No longer an expected failure. The page has ranks, and the place comes from a first page. | As strict, with the same assertion. It no longer covers a place without ranks, as in a cursor of `66bfdd3c` or a page from below level 5. |
+| `GroupFixture.write` | It answers a repeated id as a duplicate or a conflict, and takes a save with no version. | Rightly different: it is nearer to a leader. A save that wrongly drops its version would now be taken, where the fixture used to refuse it. |
+| `FakeShards` | A cursor of another history gets `lost_in_restore`, if the test has set a cut. | As strict. Without a cut it is unchanged. |
+| `WatchedStore.head` | A test can make it lag. | As strict. It is off by default. |
+| `time/lib/clocks.py`, `lose_tenant` | `--gone` names the silent keeper. | Stricter: the tenant is now really lost. The step still ignores the command's exit code, which is how it came to pass for nothing. It should assert 0, or that the tenant is gone. |
 
 ### The changes that the last reader had not seen
 
