@@ -155,7 +155,7 @@ class NamedHistoriesTest {
     void emptiedFoundersCopyALogThatNoMajorityCanProve() {
         play(s -> {
             IntStream.range(0, 1500).forEach(_ -> s.commit());
-            s.until("C has every event", () -> s.replica(s.c).log().synced().equals(s.last(s.a)));
+            s.until("C has every event", () -> s.last(s.c).equals(s.last(s.a)));
             List.of(s.a, s.b).forEach(Machine::wipe);
             startAll(s);
             s.acceptLoss(0);
