@@ -28,6 +28,7 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Wrong | E7 | Orders that destroy nothing, or an earlier command's, can commit late (`RemovalOrdersTest`). | [More](e7-order-reported-as-failed-or-absent.md) |
 | Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | It could set that tail aside, and acknowledged events with it. |
 | Wrong | J21†, J28†, J30† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`) | A second reader checked J21's and J30's. |
+| Wrong | N3 | In a store's outage, a late repeat of a trimmed save that changes nothing is stored again (`SavesInAnOutageTest`). | [More](n3-saves-and-listings-need-the-store.md) |
 | Wrong | J25, J34 | Only for what level 4 archived (`ShardPurgeTest`) | Old bases cannot change. |
 | Security | J43, X2 | A drill on a file server's other mount; the command of `dd38d47e` cannot revoke | [More](j43-j45-what-the-limits-cover.md) |
 | Stall | N6 | `frames-in-flight` has not passed. **New since `66bfdd3c`:** `node remove` is refused while two members are seconds behind. | [Keep the first look's mark](n6-frames-in-flight.md). The full size needs the whole machine. |
@@ -55,7 +56,7 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 - **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. Those of D1 to D9 were not rerun after the later fixes to restarts.
   Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace. Two need a new step:
   `signup-retry-gets-anothers-key` now gets a definite 503, and in `restore-takes-revoked-copy` the two copied nodes wait for the third, which was not traced.
-- `sim/plant` has run only for some new patches. All apply. `--recover` does not catch `put-back-cursor-goes-to-the-cut`, though a test does.
+- `sim/plant` has run only for some new patches. All apply.
 - `ReadersTest` has no purge, trim or put-back, is not fully deterministic, and missed two finds. Torture never kills a purge. The simulator's store forges no deltas.
 - [The second readers](replaced-tests.md) list the checks that are still looser than they were.
 
@@ -87,6 +88,14 @@ None was timed, but for the table below.
 | An append's p99, ms | 37 (a miss), 15, 13 | 17, 15, 14 |
 | A read's p99, ms | 5.1, 3.3, 2.8 | 3.5, 3.5, 2.9 |
 | The nodes' CPU, µs an append | 277, 202, 191 | 201, 207, 184 |
+
+The later fixes were compared in two such sets. In the first, the host kept `ded93457`'s runs waiting for cores five times as long in the median, and one run of `66bfdd3c` started too late to count.
+
+| | `66bfdd3c` | `ded93457` |
+|---|---|---|
+| An append's p99, ms | failed, 21, 15; then 42 (a miss), 15, 12 | 63 (a miss), 15, 38 (a miss); then 14, 15, 14 |
+| A read's p99, ms | failed, 4.2, 3.4; then 4.9, 3.1, 2.6 | 6, 4, 12; then 2.9, 3, 2.9 |
+| The nodes' CPU, µs an append | failed, 207, 184; then 264, 195, 191 | 258, 221, 200; then 203, 197, 182 |
 
 ## Untried leads
 
