@@ -31,17 +31,20 @@ public final class ClusterStatus {
     private final Map<Integer, String> silent;
     /** By node and shard, what members that seemed to trail have said since all the reports were in. */
     private final Map<Integer, Map<Integer, ReplicaStatus>> since;
+    /** By shard, how far it had committed at the first of the looks that this one continues. */
+    private final Map<Integer, Long> firstCommits;
     private final List<ShardStatus> shards;
     private final Map<Integer, List<Integer>> lastCopies = new ConcurrentHashMap<>();
 
     /** {@code silent} holds the reason for each node that gave no report. */
     public ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent) {
-        this(directory, reports, silent, Map.of());
+        this(directory, reports, silent, Map.of(), Map.of());
     }
 
     private ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent,
-            Map<Integer, Map<Integer, ReplicaStatus>> since) {
+            Map<Integer, Map<Integer, ReplicaStatus>> since, Map<Integer, Long> firstCommits) {
         this.since = since;
+        this.firstCommits = firstCommits;
         this.directory = directory;
         this.reports = new TreeMap<>(reports);
         this.silent = new TreeMap<>(silent);
@@ -97,7 +100,27 @@ public final class ClusterStatus {
         Map<Integer, Map<Integer, ReplicaStatus>> all = new TreeMap<>(since);
         later.forEach((node, report) -> all.put(node, report.replicas().stream()
                 .collect(Collectors.toMap(ReplicaStatus::shard, replica -> replica, (first, _) -> first))));
-        return new ClusterStatus(directory, reports, silent, all);
+        return new ClusterStatus(directory, reports, silent, all, firstCommits);
+    }
+
+    /**
+     * Continues a check that began with an earlier look. A member that follows a busy shard by seconds never has what the newest look
+     * saw, so it needs only what the first did. That holds while one leader serves, since a deposed one may have reported too little.
+     */
+    public ClusterStatus after(ClusterStatus earlier) {
+        return new ClusterStatus(directory, reports, silent, since,
+                earlier.shards.stream().filter(then -> hasSameLeader(earlier, then)).collect(Collectors
+                        .toMap(ShardStatus::id, then -> then.commit() - earlier.committedSinceFirstLook(then))));
+    }
+
+    private boolean hasSameLeader(ClusterStatus earlier, ShardStatus then) {
+        ShardStatus now = shard(then.id());
+        return then.hasWritableLeader() && now.hasWritableLeader() && now.term() == then.term()
+                && histories(now.leader()).of(now.id()).equals(earlier.histories(then.leader()).of(now.id()));
+    }
+
+    long committedSinceFirstLook(ShardStatus shard) {
+        return Math.max(0, shard.commit() - firstCommits.getOrDefault(shard.id(), shard.commit()));
     }
 
     @Nullable
@@ -108,7 +131,7 @@ public final class ClusterStatus {
 
     /** The same reports, beside a later directory. */
     public ClusterStatus at(DirectoryView later) {
-        return new ClusterStatus(later, reports, silent, since);
+        return new ClusterStatus(later, reports, silent, since, firstCommits);
     }
 
     public DirectoryView directory() {

@@ -73,7 +73,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return hasWritableLeader() && survivesWithout(Set.of());
     }
 
-    private boolean hasWritableLeader() {
+    boolean hasWritableLeader() {
         ReplicaStatus leader = replicas.get(leader());
         return leader != null && leader.writable();
     }

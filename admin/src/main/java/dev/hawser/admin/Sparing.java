@@ -112,7 +112,7 @@ public final class Sparing {
 
     private @Nullable Doubt doubtOf(ShardStatus shard, int node) {
         NodeStatus report = status.reports().get(node);
-        if (report == null || Verdict.of(status, shard, node) != Verdict.HAS) {
+        if (report == null || Verdict.asOfFirstLook(status, shard, node) != Verdict.HAS) {
             return Doubt.BEHIND;
         }
         if (report.keyRank() < status.topology().node(node).keyFloor()) {

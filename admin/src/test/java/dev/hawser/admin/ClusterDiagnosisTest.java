@@ -165,6 +165,33 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void membersThatFollowABusyShardBySecondsCountOnceTheyReachTheFirstOfSeveralLooks() {
+        ClusterStatus second = lookAtTwoThatTrail(200, 99).after(lookAtTwoThatTrail(100, 1));
+        assertEquals(9, second.shardsNeeding(Set.of(2)).size());
+        ClusterStatus third = lookAtTwoThatTrail(300, 100).after(second);
+        assertEquals(List.of(), third.shardsNeeding(Set.of(2)));
+        assertEquals(Verdict.LACKS, Verdict.of(third, third.shard(0), 5));
+    }
+
+    @Test
+    void anEarlierLookExcusesNothingButTheEntriesOfTheSameLeader() {
+        ClusterStatus first = lookAtTwoThatTrail(100, 100);
+        damaged.addAll(Set.of(4, 5));
+        assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
+        damaged.clear();
+        restart(RecoveryStatus.UNVERIFIED, 4, 5);
+        assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
+        recoveryStatuses.clear();
+        term++;
+        assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
+    }
+
+    private ClusterStatus lookAtTwoThatTrail(long committed, long theirs) {
+        logEnds.putAll(Map.of(1, committed, 2, committed, 3, committed, 4, theirs, 5, theirs));
+        return status();
+    }
+
+    @Test
     void aRecoverysFoundersAreNoCopiesWhileTheirSourceIsSilent() {
         topology = topology(3, 1);
         restart(RecoveryStatus.VOUCHED, 1, 2);

@@ -53,10 +53,10 @@ record Judgement<C extends Change>(ClusterStatus status, List<C> changes, long i
     private static ClusterStatus lookWhile(Waiting.Look<ClusterStatus> look, Predicate<ClusterStatus> mayPass)
             throws InterruptedException {
         Deadline deadline = new Deadline(PATIENCE);
-        ClusterStatus status;
-        do {
-            status = look.get();
-        } while (mayPass.test(status) && deadline.pause());
+        ClusterStatus status = look.get();
+        while (mayPass.test(status) && deadline.pause()) {
+            status = look.get().after(status);
+        }
         return status;
     }
 
