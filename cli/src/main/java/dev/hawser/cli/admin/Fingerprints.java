@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,28 +22,32 @@ final class Fingerprints {
 
     private final @Nullable Path given;
     private final Path profile;
-    private final byte[] challenge = new byte[16];
+    /** A pipe can be read only once. */
+    private final Map<Path, List<Fingerprint>> files = new HashMap<>();
 
     Fingerprints(@Nullable Path given, Path profile) {
         this.given = given;
         this.profile = profile;
-        new SecureRandom().nextBytes(challenge);
     }
 
-    /** The body of the call for a node's next keys. */
-    byte[] challenge() {
-        return challenge.clone();
+    /** The body of one call that nodes sign. */
+    static byte[] challenge() {
+        byte[] challenge = new byte[16];
+        new SecureRandom().nextBytes(challenge);
+        return challenge;
     }
 
     /** Makes a call that nodes sign, and returns what those of them gave that answered. */
     Map<Integer, byte[]> ask(Admin admin, List<Integer> nodes, String operation) {
+        byte[] challenge = challenge();
         return Admin.await(admin.calls().callEach(nodes, operation, challenge, answer -> answer)).given().entrySet()
                 .stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, answer -> open(answer.getKey(), answer.getValue())));
+                .collect(Collectors.toMap(Map.Entry::getKey,
+                        answer -> open(answer.getKey(), challenge, answer.getValue())));
     }
 
     /** Refuses an answer that the operator's node did not give. */
-    byte[] open(int node, byte[] answer) {
+    byte[] open(int node, byte[] challenge, byte[] answer) {
         for (Fingerprint fingerprint : require(node)) {
             byte[] signed = fingerprint.open(challenge, answer);
             if (signed != null) {
@@ -59,7 +64,7 @@ final class Fingerprints {
         Path file = file(node);
         List<Fingerprint> known = given == null && !Files.exists(file)
                 ? List.of()
-                : read(file).stream().filter(each -> each.node() == node).toList();
+                : files.computeIfAbsent(file, Fingerprints::read).stream().filter(each -> each.node() == node).toList();
         if (known.isEmpty()) {
             throw CliException.failed("a retired key cannot show that node " + node + " is yours. Copy the file"
                     + " `fingerprint` from its bundle, on its machine, and give it with --fingerprints FILE."

@@ -55,9 +55,9 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            Fingerprints fingerprints = new Fingerprints(fingerprintsFile, profilePath());
-            KeyRequest next = KeyRequest.decode(fingerprints.open(node,
-                    ask(admin, topology, client, AdminClient.NEXT_KEYS, fingerprints.challenge())));
+            byte[] challenge = Fingerprints.challenge();
+            KeyRequest next = KeyRequest.decode(new Fingerprints(fingerprintsFile, profilePath()).open(node, challenge,
+                    ask(admin, topology, client, AdminClient.NEXT_KEYS, challenge)));
             List<String> names = HttpsNames.approved(topology, node, next.inUse());
             NodeStatus report = WireReader.leading(ask(admin, topology, client, AdminClient.STATUS, new byte[0]),
                     NodeStatus::read);

@@ -102,13 +102,14 @@ public final class NodeVouch extends AdminCommand {
                     .ifPresent(node -> {
                         throw CliException.failed("node " + node + " is running, so leave out `--gone " + node + "`");
                     });
+            Fingerprints fingerprints = new Fingerprints(fingerprintsFile, profilePath());
             if (oldKeys) {
-                requireOurs(admin, status);
+                requireOurs(admin, status, fingerprints);
             }
             acceptLoss(admin, status, new TreeSet<>(putBack ? status.reports().keySet() : nodes));
             if (oldKeys && !dryRun) {
                 try (Admin recovered = admin.reconnect()) {
-                    repeatRotations(recovered);
+                    repeatRotations(recovered, fingerprints);
                     // Only the profile knows of forgotten nodes' retired keys, and only until its next refresh.
                     var _ = NodeIds.next(recovered);
                 }
@@ -126,22 +127,18 @@ public final class NodeVouch extends AdminCommand {
                 .toList();
     }
 
-    private void requireOurs(Admin admin, ClusterStatus status) {
+    private void requireOurs(Admin admin, ClusterStatus status, Fingerprints fingerprints) {
         List<Integer> old = onOldKeys(admin, status);
         old.forEach(node -> report(status, node));
-        Set<Integer> shown = fingerprints().ask(admin, old, Fingerprint.CALL).keySet();
+        Set<Integer> shown = fingerprints.ask(admin, old, Fingerprint.CALL).keySet();
         List<Integer> silent = old.stream().filter(node -> !shown.contains(node)).toList();
         if (!silent.isEmpty()) {
             throw CliException.failed(Names.nodes(silent) + " did not show a fingerprint in time; run this again");
         }
     }
 
-    private Fingerprints fingerprints() {
-        return new Fingerprints(fingerprintsFile, profilePath());
-    }
-
     /** So no profile has to forget a retirement. */
-    private void repeatRotations(Admin admin) throws InterruptedException {
+    private void repeatRotations(Admin admin, Fingerprints fingerprints) throws InterruptedException {
         Deadline deadline = new Deadline(Duration.ofSeconds(seconds));
         while (true) {
             ClusterStatus status = Waiting.outlast(deadline, admin::status);
@@ -149,7 +146,7 @@ public final class NodeVouch extends AdminCommand {
             if (due.isEmpty()) {
                 return;
             }
-            Rotation rotation = new Rotation(admin, admin.authority(), Set.copyOf(gone), fingerprints());
+            Rotation rotation = new Rotation(admin, admin.authority(), Set.copyOf(gone), fingerprints);
             rotation.start(status, due);
             if (!rotation.await(deadline, terminal()).none()) {
                 throw CliException

@@ -58,6 +58,27 @@ class PutBackKeysTest {
         }
     }
 
+    /** As with {@code --fingerprints <(ssh ...)}. */
+    @Test
+    void theFingerprintsMayComeFromAPipe() throws Exception {
+        try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 1, Map.of())) {
+            copy(cluster, 1, 2, 3);
+            cluster.ok("keys rotate --all");
+            putBack(cluster, 1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.await("all answer", () -> cluster.run(PUT_BACK + " --old-keys --dry-run").exit() == 0);
+            Process writer = new ProcessBuilder("sh", "-c",
+                    "mkfifo lines; cat cluster/node-*/fingerprint >lines; while :; do : >lines; done")
+                    .directory(dir.toFile()).start();
+            try {
+                cluster.await("the pipe is made", () -> Files.exists(dir.resolve("lines")));
+                cluster.ok(PUT_BACK + " --old-keys --fingerprints " + dir.resolve("lines"));
+            } finally {
+                writer.destroy();
+            }
+        }
+    }
+
     @Test
     void theRotationsDoNotWaitForANodeThatIsGone() throws Exception {
         try (var cluster = new OperatedCluster(dir.resolve("cluster"), 3, 1, Map.of())) {
