@@ -101,6 +101,8 @@ class HttpsTrustTest {
                 caller.assertConnects(founding, healthOf(cluster, 1));
                 caller.assertConnects(afterRemoval, healthOf(cluster, 1));
             }
+            KnownBug.shows("Could not determine revocation status",
+                    () -> HttpsCaller.JAVA.assertConnects(afterRemoval, healthOf(cluster, 1)));
         }
     }
 
