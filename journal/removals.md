@@ -62,7 +62,7 @@ retention it makes one every 32nd of the age, and at most one a second. Marks ar
 Events from before level 4 have only a leader's word for their time, so they age from the first mark.
 
 A member refuses a mark that is behind its own clock. The leader therefore dates it a second ahead, and doubles that after each failure, up to five minutes.
-While a leader's clock is further behind than that, or ten minutes ahead, its shard's new events do not age.
+While a leader's clock is further behind than that, or ten minutes ahead, or the newest mark lies in the future, events age by [a stopwatch](bugs/g10-events-outlive-their-retention.md) instead.
 
 ## Measured
 

@@ -39,6 +39,7 @@ import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.removals.Enforcer;
 import dev.hawser.engine.removals.PurgeLog;
 import dev.hawser.engine.removals.RemovalFlushes;
+import dev.hawser.engine.removals.Stopwatches;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.CopyMeter;
@@ -107,6 +108,7 @@ public final class Engine {
     private final Endorser endorser;
     private final RollCallTree rollCalls;
     private final Archiver archiver;
+    private final Stopwatches stopwatches;
     private final Enforcer enforcer;
     private final PurgeLog purgeLog;
     private final Inbound inbound;
@@ -153,9 +155,10 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         lostTenants = new LostTenants(shards, sync);
         shards.keepLogsWhile(lostTenants::isSearchDue);
-        Approvals approvals = new Approvals(shards,
+        stopwatches = new Stopwatches(loop);
+        Approvals approvals = new Approvals(shards, stopwatches,
                 then -> directoryReads.await(current -> then.accept(current && isCurrent())));
-        enforcer = new Enforcer(shards, approvals);
+        enforcer = new Enforcer(shards, approvals, stopwatches);
         purgeLog = new PurgeLog(loop, approvals);
         requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants, approvals,
                 new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
@@ -209,6 +212,7 @@ public final class Engine {
         lostTenants.tick();
         shards.former.tick();
         foundings.tick();
+        stopwatches.tick();
         directoryReads.tick();
         directoryWriter.tick();
         endorser.review();

@@ -180,6 +180,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public long steadyNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
     public long awakeNanos() {
         return parts.threads().awakeNanos();
     }

@@ -31,6 +31,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.SealedBatch;
@@ -107,6 +108,7 @@ public final class Samples {
                                         Removal.ofPrefix(new Id128(1, 2), "t", "s", 9, "by"),
                                         new EraseOrder(new byte[Key.NAME_BYTES], 3, new byte[Pass.SIGNATURE_BYTES])),
                                 new Message.Approval(0, 1, 2, new TimeMark(3, 4), batch.seal()),
+                                new Message.Approval(0, 1, 2, new Lapse(3, 4, 5), batch.seal()),
                                 new Message.Approval(0, 1, 2,
                                         new PurgeRecord(PurgeRecord.Stage.GONE, 3, new Id128(4, 5), 6, Hash.ZERO,
                                                 Hash.ZERO, Hash.ZERO),

@@ -444,7 +444,7 @@ public final class Archiver {
                 || !shard.replica.log().committedHistory()
                         .equals(backlog.published == null ? RecoveryRecord.NONE : backlog.published.history());
         // Without the mark that follows them, a restore would count the age of the last events from the start again.
-        long mark = loop.store.rulings(shard.id).times().lastIndex();
+        long mark = loop.store.rulings(shard.id).lastMark();
         boolean lacksMark = mark > through(newest);
         backlog.flushes.removeIf(flush -> !stale && !(lacksMark && mark <= flush.index())
                 && flush.isMet(backlog.look, backlog.published) && flush.done().complete(null));

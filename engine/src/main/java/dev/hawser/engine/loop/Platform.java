@@ -24,6 +24,9 @@ public interface Platform {
      */
     long awakeNanos();
 
+    /** A clock that never gains: it counts neither a suspension nor a setting of the time of day. Only it may show that something is old. */
+    long steadyNanos();
+
     /** How often the whole process has been unable to run for seconds on end, if that can be known. From any thread. */
     default long longPauses() {
         return 0;

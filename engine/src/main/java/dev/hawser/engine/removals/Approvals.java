@@ -36,10 +36,10 @@ public final class Approvals {
     private final Map<Subject, Round> rounds = new HashMap<>();
 
     /** {@code directoryReads} tells its argument whether this node's directory has all that was committed before the call. */
-    public Approvals(ShardSet shards, Consumer<Consumer<Boolean>> directoryReads) {
+    public Approvals(ShardSet shards, Stopwatches stopwatches, Consumer<Consumer<Boolean>> directoryReads) {
         this.shards = shards;
         loop = shards.loop;
-        approver = new Approver(shards, directoryReads);
+        approver = new Approver(shards, stopwatches, directoryReads);
     }
 
     /** Ends with one of the two callbacks. The ruling is proposed in this term or not at all, and may yet fail to commit. */

@@ -20,11 +20,13 @@ final class Approver {
             "the shard's leader or members are changing");
 
     private final ShardSet shards;
+    private final Stopwatches stopwatches;
     private final Consumer<Consumer<Boolean>> directoryReads;
     private int waiting;
 
-    Approver(ShardSet shards, Consumer<Consumer<Boolean>> directoryReads) {
+    Approver(ShardSet shards, Stopwatches stopwatches, Consumer<Consumer<Boolean>> directoryReads) {
         this.shards = shards;
+        this.stopwatches = stopwatches;
         this.directoryReads = directoryReads;
     }
 
@@ -55,7 +57,7 @@ final class Approver {
         boolean knowsHolds = shard.isAnswering() && request.term() == shard.replica.term()
                 && request.control() == shard.replica.log().committedControlIndex();
         Reply.Failure objection = knowsHolds
-                ? new Objections(shards.loop, shard).to(request.ruling(), request.order())
+                ? new Objections(shards.loop, stopwatches, shard).to(request.ruling(), request.order())
                 : UNSETTLED;
         if (objection == null) {
             shards.host.seal(request.statement(shards.loop.cluster()), approved);

@@ -12,6 +12,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.protocol.log.Ruling;
@@ -40,34 +41,38 @@ public final class Enforcer {
     /** After a pause, thousands of marks can be due at once. */
     private static final int ROUNDS_PER_SECOND = 64;
     private static final String MARKED_AHEAD = "a shard that this node leads has noted a time that is still to come, so its new events"
-            + " do not expire until then. Either this node's clock is slow, or most of the shard's clocks were once fast";
+            + " do not expire until then, or until `hawser cluster upgrade`. Either this node's clock is slow, or most of the shard's clocks were once fast";
 
     /** One shard's work. */
     private static final class Duties {
         final List<String> tenants = new ArrayList<>();
-        /** The owners of the rulings that are under way. */
-        final Set<Id128> busy = new HashSet<>();
+        /** The {@link #lane} of each ruling that is under way. */
+        final Set<Object> busy = new HashSet<>();
         /** By tenant, the removal last asked for. A leader whose clock is ahead must not go on asking for more. */
         final Map<Id128, Removal> unapproved = new HashMap<>();
         final MarkSchedule marks;
+        final LapseSchedule lapses;
         int nextTenant;
         /** How many more tenants may be looked at in this second. */
         int looksLeft;
 
-        Duties(MarkSchedule marks) {
+        Duties(MarkSchedule marks, LapseSchedule lapses) {
             this.marks = marks;
+            this.lapses = lapses;
         }
     }
 
     private final ShardSet shards;
     private final Loop loop;
     private final Approvals approvals;
+    private final Stopwatches stopwatches;
     private final Map<Integer, Duties> byShard = new HashMap<>();
     private int tenantsListed;
     private int nextShard;
     private int begun;
 
-    public Enforcer(ShardSet shards, Approvals approvals) {
+    public Enforcer(ShardSet shards, Approvals approvals, Stopwatches stopwatches) {
+        this.stopwatches = stopwatches;
         this.shards = shards;
         this.approvals = approvals;
         loop = shards.loop;
@@ -90,7 +95,7 @@ public final class Enforcer {
             HostedShard shard = led.get(Shards.ordinal(nextShard)) ? shards.get(nextShard) : null;
             if (shard != null && shard.replica.takesProposals()) {
                 review(shard, duties(shard.id));
-                markedAhead |= !duties(shard.id).tenants.isEmpty()
+                markedAhead |= !hasStopwatches() && !duties(shard.id).tenants.isEmpty()
                         && MarkSchedule.isAhead(loop.store.rulings(shard.id).times(), loop.platform.wallMillis());
             }
             nextShard = (nextShard + 1) % loop.directory.shardCount();
@@ -100,6 +105,10 @@ public final class Enforcer {
         } else {
             loop.mended(MARKED_AHEAD);
         }
+    }
+
+    private boolean hasStopwatches() {
+        return loop.directory.level() >= Build.FIFTH_LEVEL;
     }
 
     private void listNewTenants() {
@@ -112,15 +121,19 @@ public final class Enforcer {
     }
 
     private Duties duties(int shard) {
-        return byShard.computeIfAbsent(shard, _ -> new Duties(new MarkSchedule(loop)));
+        return byShard.computeIfAbsent(shard,
+                _ -> new Duties(new MarkSchedule(loop), new LapseSchedule(loop, stopwatches)));
     }
 
     private void review(HostedShard shard, Duties duties) {
         voidEarlierApprovals(shard);
         duties.looksLeft = Math.min(duties.tenants.size(), TENANTS_PER_SECOND);
         lookAtTenants(shard, duties);
-        if (!duties.busy.contains(TimeMark.OWNER)) {
+        if (!duties.busy.contains(TimeMark.class)) {
             enact(shard, duties.marks.due(shard), () -> {});
+        }
+        if (hasStopwatches() && !duties.busy.contains(Lapse.class) && duties.marks.isStuck(shard)) {
+            enact(shard, duties.lapses.due(shard, duties.marks.intervalMillis()), () -> {});
         }
     }
 
@@ -177,10 +190,10 @@ public final class Enforcer {
         Tenant tenant = Objects.requireNonNull(loop.directory.tenant(name));
         Duties duties = duties(shard.id);
         Rulings rulings = loop.store.rulings(shard.id);
-        Objections objections = new Objections(loop, shard);
+        Objections objections = new Objections(loop, stopwatches, shard);
         // What full disks have left is kept for orders and elections.
         boolean hasRoom = loop.store.health() == Store.Health.OK && DiskSpace.allowsCommits(shard.replica);
-        Ruling next = wanted(tenant, rulings, duties.unapproved.remove(tenant.id())).stream()
+        Ruling next = wanted(shard, tenant, rulings, duties.unapproved.remove(tenant.id())).stream()
                 .filter(ruling -> hasRoom
                         || !(ruling instanceof Removal removal && removal.scope() == Removal.Scope.PREFIX))
                 .filter(ruling -> !rulings.reflects(ruling) && objections.to(ruling, null) == null).findFirst()
@@ -196,7 +209,7 @@ public final class Enforcer {
     }
 
     /** Holds come first. */
-    private List<Ruling> wanted(Tenant tenant, Rulings rulings, @Nullable Removal unapproved) {
+    private List<Ruling> wanted(HostedShard shard, Tenant tenant, Rulings rulings, @Nullable Removal unapproved) {
         TenantRules rules = loop.directory.rules().of(tenant.name());
         List<Ruling> wanted = new ArrayList<>();
         rules.holds().forEach(held -> wanted.add(held.on(tenant)));
@@ -212,7 +225,7 @@ public final class Enforcer {
             wanted.add(unapproved);
         }
         for (TenantRules.MaxAge maxAge : inTurn(rules.maxAges(), rulings.of(tenant.id()))) {
-            long through = rulings.times().committedBy(loop.platform.wallMillis() - maxAge.millis());
+            long through = stopwatches.olderThan(maxAge.millis(), shard);
             if (through > 0) {
                 wanted.add(Removal.ofPrefix(tenant.id(), tenant.name(), maxAge.prefix(), through, maxAge.orderedBy()));
             }
@@ -232,11 +245,16 @@ public final class Enforcer {
                 .toList();
     }
 
+    /** One ruling at a time is under way for each tenant, and for each way to tell the time. */
+    private static Object lane(Ruling ruling) {
+        return ruling.tenantId().equals(TimeMark.OWNER) ? ruling.getClass() : ruling.tenantId();
+    }
+
     private void enact(HostedShard shard, @Nullable Ruling ruling, Runnable committed) {
-        Set<Id128> busy = duties(shard.id).busy;
-        if (ruling != null && busy.add(ruling.tenantId())) {
+        Set<Object> busy = duties(shard.id).busy;
+        if (ruling != null && busy.add(lane(ruling))) {
             begun++;
-            Runnable free = () -> busy.remove(ruling.tenantId());
+            Runnable free = () -> busy.remove(lane(ruling));
             approvals.propose(shard, ruling, null,
                     position -> shard.awaitCommit(position.index(), loop.now() + loop.timeouts.request(), () -> {
                         free.run();

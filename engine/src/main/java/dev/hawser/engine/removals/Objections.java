@@ -16,6 +16,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
@@ -32,15 +33,19 @@ final class Objections {
             "nobody with that right has ordered this");
     private static final Reply.Failure OTHER_TIME = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "the caller's clock is over " + EraseOrder.VALID_MINUTES + " minutes from this node's");
+    private static final Reply.Failure NOT_MEASURED = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node has not seen so much time pass");
     /** A mark that is too late keeps events too long. One that is too early is never approved. */
     static final long LATEST_MARK_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
     private final Directory directory;
+    private final Stopwatches stopwatches;
     private final HostedShard shard;
     private final Rulings rulings;
     private final long nowMillis;
 
-    Objections(Loop loop, HostedShard shard) {
+    Objections(Loop loop, Stopwatches stopwatches, HostedShard shard) {
+        this.stopwatches = stopwatches;
         this.shard = shard;
         directory = loop.directory;
         rulings = loop.store.rulings(shard.id);
@@ -54,6 +59,8 @@ final class Objections {
             return NOT_ORDERED;
         } else if (ruling instanceof TimeMark mark) {
             return isTrue(mark) ? null : OTHER_TIME;
+        } else if (ruling instanceof Lapse lapse) {
+            return directory.level() >= Build.FIFTH_LEVEL && hasPassed(lapse) ? null : NOT_MEASURED;
         } else if (ruling instanceof PurgeRecord record) {
             return isAdmins(record, order) ? to(record) : NOT_ORDERED;
         } else if (lost != null) {
@@ -107,6 +114,11 @@ final class Objections {
                 : null;
     }
 
+    private boolean hasPassed(Lapse lapse) {
+        return lapse.millis() <= stopwatches.read(shard, rulings.stopwatch()) && rulings.stopwatch().isAdvancedBy(lapse)
+                && lapse.through() <= shard.committed();
+    }
+
     private boolean isTrue(TimeMark mark) {
         return mark.through() <= shard.committed() && mark.timeMillis() >= nowMillis
                 && mark.timeMillis() <= nowMillis + LATEST_MARK_MILLIS;
@@ -147,6 +159,6 @@ final class Objections {
 
     private boolean hasExpired(Removal removal, TenantRules.@Nullable MaxAge maxAge) {
         return maxAge != null && !directory.rules().isExpiryPaused() && maxAge.orderedBy().equals(removal.orderedBy())
-                && removal.through() <= rulings.times().committedBy(nowMillis - maxAge.millis());
+                && removal.through() <= stopwatches.olderThan(maxAge.millis(), shard);
     }
 }

@@ -6,7 +6,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** A decision about which events one shard keeps. */
-public sealed interface Ruling permits Removal, Hold, TimeMark, PurgeRecord {
+public sealed interface Ruling permits Removal, Hold, TimeMark, Lapse, PurgeRecord {
     Id128 tenantId();
 
     String tenant();
@@ -15,7 +15,8 @@ public sealed interface Ruling permits Removal, Hold, TimeMark, PurgeRecord {
     WireWriter write(WireWriter out);
 
     static boolean isKind(int kind) {
-        return kind == Removal.KIND || kind == Hold.KIND || kind == TimeMark.KIND || kind == PurgeRecord.KIND;
+        return kind == Removal.KIND || kind == Hold.KIND || kind == TimeMark.KIND || kind == Lapse.KIND
+                || kind == PurgeRecord.KIND;
     }
 
     static Ruling read(WireReader in) {
@@ -27,6 +28,7 @@ public sealed interface Ruling permits Removal, Hold, TimeMark, PurgeRecord {
             case Removal.KIND -> Removal.readFields(in);
             case Hold.KIND -> Hold.readFields(in);
             case TimeMark.KIND -> TimeMark.readFields(in);
+            case Lapse.KIND -> Lapse.readFields(in);
             case PurgeRecord.KIND -> PurgeRecord.readFields(in);
             default -> throw new MalformedException("not a ruling");
         };

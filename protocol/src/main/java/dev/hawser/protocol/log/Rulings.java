@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +21,30 @@ import org.jspecify.annotations.Nullable;
  * @param byTenant each tenant's deletion, its furthest expiry of each prefix, and its holds in force. Under
  *     {@link PurgeRecord#OWNER}, the furthest record of each stage.
  */
-public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant, TimeMarks times) {
+public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant, TimeMarks times,
+        Stopwatch stopwatch) {
     public static final Rulings NONE = new Rulings(0, 0, Map.of(), TimeMarks.NONE);
 
     /** A ruling, and the index of its entry. */
     public record Standing(long index, Ruling ruling) {}
 
+    /** Of a shard whose clocks have never failed it. */
+    public Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>> byTenant, TimeMarks times) {
+        this(lastRemoval, lastHold, byTenant, times, Stopwatch.NONE);
+    }
+
     /** With the ruling in the entry at this index, unless it has come that far already. */
     public Rulings with(long index, Ruling ruling) {
-        if (index <= Math.max(Math.max(lastRemoval, lastHold), times.lastIndex())) {
+        if (index <= Math.max(Math.max(lastRemoval, lastHold), lastMark())) {
             return this;
         } else if (ruling instanceof PurgeRecord record) {
             return withPurge(index, record);
         } else if (ruling instanceof TimeMark mark) {
-            return new Rulings(lastRemoval, lastHold, byTenant, times.with(index, mark));
+            return new Rulings(lastRemoval, lastHold, byTenant, times.with(index, mark), stopwatch);
+        } else if (ruling instanceof Lapse lapse) {
+            return new Rulings(lastRemoval, lastHold, byTenant, times, stopwatch.with(index, lapse));
         } else if (ruling instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
-            return new Rulings(index, lastHold, byTenant, times);
+            return new Rulings(index, lastHold, byTenant, times, stopwatch);
         }
         List<Standing> kept = new ArrayList<>(of(ruling.tenantId()));
         if (!reflects(ruling)) {
@@ -47,8 +56,8 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
         Map<Id128, List<Standing>> next = new HashMap<>(byTenant);
         next.compute(ruling.tenantId(), (tenant, old) -> kept.isEmpty() ? null : List.copyOf(kept));
         return ruling instanceof Removal
-                ? new Rulings(index, lastHold, Map.copyOf(next), times)
-                : new Rulings(lastRemoval, index, Map.copyOf(next), times);
+                ? new Rulings(index, lastHold, Map.copyOf(next), times, stopwatch)
+                : new Rulings(lastRemoval, index, Map.copyOf(next), times, stopwatch);
     }
 
     private Rulings withPurge(long index, PurgeRecord record) {
@@ -61,7 +70,7 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
         kept.add(new Standing(index, record));
         Map<Id128, List<Standing>> next = new HashMap<>(byTenant);
         next.put(PurgeRecord.OWNER, List.copyOf(kept));
-        return new Rulings(lastRemoval, lastHold, Map.copyOf(next), times);
+        return new Rulings(lastRemoval, lastHold, Map.copyOf(next), times, stopwatch);
     }
 
     /** The record of this stage that no other {@link PurgeRecord#replaces}. */
@@ -82,6 +91,11 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
 
     public boolean hasPurges() {
         return !of(PurgeRecord.OWNER).isEmpty();
+    }
+
+    /** The index of the newest entry that gave events an age, or 0. */
+    public long lastMark() {
+        return Math.max(times.lastIndex(), stopwatch.times().lastIndex());
     }
 
     /** Whether this ruling would change nothing. It is always false for a stream's removal. */
@@ -146,15 +160,21 @@ public record Rulings(long lastRemoval, long lastHold, Map<Id128, List<Standing>
     }
 
     public WireWriter write(WireWriter out) {
-        return times.write(out.number(lastRemoval).number(lastHold).list(all(),
+        return times.write(out.number(lastRemoval).number(lastHold).list(
+                Stream.concat(all().stream(), stopwatch.asLapses().map(lapse -> new Standing(0, lapse))).toList(),
                 (standing, to) -> standing.ruling.write(to.number(standing.index))));
     }
 
     public static Rulings read(WireReader in) {
-        return new Rulings(in.number(), in.number(), Map.copyOf(
-                in.list(Integer.MAX_VALUE, from -> new Standing(from.number(), Ruling.read(from))).stream()
-                        .collect(Collectors.groupingBy(standing -> standing.ruling.tenantId(),
+        long lastRemoval = in.number();
+        long lastHold = in.number();
+        List<Standing> all = in.list(Integer.MAX_VALUE, from -> new Standing(from.number(), Ruling.read(from)));
+        return new Rulings(lastRemoval, lastHold,
+                Map.copyOf(all.stream().filter(standing -> !(standing.ruling instanceof Lapse)).collect(
+                        Collectors.groupingBy(standing -> standing.ruling.tenantId(),
                                 Collectors.toUnmodifiableList()))),
-                TimeMarks.read(in));
+                TimeMarks.read(in), Stopwatch.of(
+                        all.stream().map(Standing::ruling).filter(Lapse.class::isInstance).map(Lapse.class::cast)
+                                .toList()));
     }
 }

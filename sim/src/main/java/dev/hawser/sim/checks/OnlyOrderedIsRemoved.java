@@ -9,6 +9,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
@@ -111,7 +112,7 @@ final class OnlyOrderedIsRemoved extends Check {
             };
             case Hold hold -> isOfLostTenant(hold, directory) || rules.released().contains(hold.id())
                     || (hold.held() && rules.holds().stream().anyMatch(held -> held.id().equals(hold.id())));
-            case TimeMark _ -> true;
+            case TimeMark _,Lapse _ -> true;
             case PurgeRecord record -> world.purgeOrders.contains(record);
         };
     }
@@ -122,7 +123,9 @@ final class OnlyOrderedIsRemoved extends Check {
     }
 
     private boolean isTimely(int shard, Ruling ruling) {
-        if (clocksHaveFailed) {
+        if (ruling instanceof Lapse lapse) {
+            return world.shape.skewed() || hasPassed(shard, lapse);
+        } else if (clocksHaveFailed) {
             return true;
         } else if (ruling instanceof TimeMark mark) {
             return wasCommittedBy(shard, mark.through(), mark.timeMillis());
@@ -130,6 +133,17 @@ final class OnlyOrderedIsRemoved extends Check {
         return !(ruling instanceof Removal removal && removal.scope() == Removal.Scope.PREFIX) || wasCommittedBy(shard,
                 removal.through(),
                 world.trueMillis() - shortestMillis.getOrDefault(List.of(removal.tenant(), removal.name()), 0L));
+    }
+
+    /** However the wall clocks have been set. */
+    private boolean hasPassed(int shard, Lapse lapse) {
+        if (!wasCommittedBy(shard, Math.max(lapse.through(), lapse.after()), world.trueMillis())) {
+            return false;
+        }
+        return lapse.after() == 0
+                || (history.log(shard).get((int) lapse.after() - 1).entry.body() instanceof RulingEntry entry
+                        && entry.ruling() instanceof Lapse before && wasCommittedBy(shard, lapse.after(),
+                                world.trueMillis() - (lapse.millis() - before.millis())));
     }
 
     private boolean wasCommittedBy(int shard, long index, long millis) {

@@ -84,7 +84,7 @@ public final class Boot implements Platform {
         // The origin of a monotonic clock is arbitrary, and may be negative.
         clockOrigin = dice.nextLong() >> 2;
         clockRate = world.shape.skewed() ? dice.nextDouble(0.75, 1.33) : 1;
-        clock = new LeaseClock(this::monotonicNanos, this::wallMillis);
+        clock = new LeaseClock(this::steadyNanos, this::wallMillis);
     }
 
     void start() throws IOException {
@@ -276,7 +276,8 @@ public final class Boot implements Platform {
         return owedBeforeRead < 0 ? 0 : world.archiveDelayNanos - owedBeforeRead;
     }
 
-    private long monotonicNanos() {
+    @Override
+    public long steadyNanos() {
         return clockOrigin + (long) ((Math.min(world.scheduler.now(), suspendedAt) - suspendedNanos) * clockRate);
     }
 

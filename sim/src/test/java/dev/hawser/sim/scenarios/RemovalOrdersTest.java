@@ -219,13 +219,8 @@ class RemovalOrdersTest {
             s.commit();
             long written = s.committed(s.a);
             s.run(20 * SECOND);
-            boolean expired = r.committed(Removal.class).stream()
-                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written);
-            if (onlyTheLeaders) {
-                assertTrue(expired);
-            } else {
-                KnownBug.shows("outlives its retention", () -> assertTrue(expired, "the event outlives its retention"));
-            }
+            assertTrue(r.committed(Removal.class).stream()
+                    .anyMatch(removal -> removal.name().isEmpty() && removal.through() >= written));
         });
     }
 
@@ -254,7 +249,6 @@ class RemovalOrdersTest {
             s.until("the time is marked", () -> !r.committed(TimeMark.class).isEmpty());
             s.world.machines().forEach(machine -> machine.setClockError(-YEAR_MILLIS));
             s.run(30 * SECOND);
-            assertTrue(s.report(s.leader(s.nodes)).alarms().toString().contains("do not expire until then"));
             s.world.machines().forEach(machine -> machine.setClockError(0));
             s.never(30 * SECOND, "a removal commits", () -> !r.committed(Removal.class).isEmpty());
         });

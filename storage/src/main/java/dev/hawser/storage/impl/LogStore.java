@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.Rulings;
@@ -124,7 +125,8 @@ public final class LogStore implements Store {
     @Override
     public void append(SealedBatch batch) {
         needFormat4If(batch.entries().stream().anyMatch(entry -> entry.body().hasFormat4Events()));
-        if (batch.first().body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord) {
+        if (batch.first().body() instanceof RulingEntry entry
+                && (entry.ruling() instanceof PurgeRecord || entry.ruling() instanceof Lapse)) {
             log.needFormat5();
         }
         recordWriter.append(batch);
@@ -178,7 +180,7 @@ public final class LogStore implements Store {
 
     @Override
     public void rebase(StoredBase base) {
-        if (base.base().rulings().hasPurges()) {
+        if (base.base().rulings().hasPurges() || base.base().rulings().stopwatch().hasStarted()) {
             log.needFormat5();
         }
         recordWriter.rebase(base);
