@@ -171,6 +171,8 @@ final class Inbound {
             }
             case Message.SliceEnd end -> credits.onSliceEnd(from, end);
             case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());
+            case Message.DiskRoom room -> archiver.onRoom(from, room);
+            case Message.StoreTrial trial -> archiver.onTrial(from, trial);
             case Message.Trial trial -> shards.failureDetector.score.onTrial(from, trial);
             case Message.TrialEcho echo -> shards.failureDetector.score.onEcho(from, echo);
             case Message.Pull pull -> sync.onPull(from, pull.after());

@@ -101,7 +101,7 @@ public final class Samples {
                                 new Message.VoteRefusal(batch.shard(), 2, 3),
                                 new Message.SealedResign(batch.shard(), 2, 3, batch.seal()),
                                 new Message.Resign(batch.shard(), 2, 0), new Message.Trial(7, new byte[]{8}),
-                                new Message.TrialEcho(7),
+                                new Message.TrialEcho(7), new Message.DiskRoom(9), new Message.StoreTrial(true),
                                 new Message.RollCall(new Id128(1, 2), new byte[]{3}),
                                 new Message.RollAnswer(new Id128(1, 2), new byte[]{4}),
                                 new Message.ApprovalRequest(0, 1, 2,

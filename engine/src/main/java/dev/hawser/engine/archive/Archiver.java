@@ -8,7 +8,6 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.directory.Publisher;
-import dev.hawser.engine.flow.ArchivePace;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.RequestRefusedException;
@@ -19,27 +18,17 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
-import dev.hawser.protocol.quorum.ArchiveStatement;
-import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryRecord;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,29 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class Archiver {
     private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /**
-     * Then the members that were not needed are asked too. A busy member takes seconds, and asking the rest any sooner
-     * would double the work just when they are all behind.
-     */
-    private static final long ASK_ALL_NANOS = TimeUnit.SECONDS.toNanos(15);
-    private static final long ASK_ALL_FOR_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /**
-     * While full disks stop a shard, a member's seal also says that it has room for the certificate. One that gives none gets this
-     * long to trim and compact under the last, or a backlog would use up all its reserves.
-     */
-    private static final long TRIM_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** Then the store may have lost the objects, so they are made again. It doubles each time. */
-    private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final int MOST_DOUBLINGS = 8;
-    /** Keeps a leader from queueing more at its members than they can check before it gives up. */
-    private static final int MOST_PROPOSALS = 16;
     /** What an entry counts for in the lag until it has been measured: about that of one small event. */
     private static final long UNMEASURED_BYTES = 256;
-    /** A backlog may grow by this part of the log that a node keeps. It grows as much again, and a node holds those of several leaders. */
-    private static final int SLACK_PARTS = 16;
-    private static final int LEAST_SLACK_VOLUMES = 4;
-    private static final String BEHIND = "archiving cannot keep up, so this node slows appends to its pace;"
-            + " give it more cores or a quicker store";
 
     /** What a flush waits for. */
     public enum Depth {
@@ -97,12 +65,11 @@ public final class Archiver {
     private final TrimSchedule trimming;
     private final OutdatedLogs outdated;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
-    private final Queue<Integer> turns = new ArrayDeque<>();
-    /** The shards that wait to cut a volume. They keep their places, so that no busy shard can starve another. */
-    private final LinkedHashSet<Integer> line = new LinkedHashSet<>();
+    private final CutQueue queue;
+    private final Certifier certifier;
+    private final AppendPacer pacer;
+    private final StoreTrials trials;
     private @Nullable ObjectStore lastStore;
-    private int proposals;
-    private int cutting;
 
     public Archiver(ShardSet shards, Proofs proofs, Publisher publisher) {
         loop = shards.loop;
@@ -117,6 +84,10 @@ public final class Archiver {
         wipe = new LocalWipe(shards, trimming, lanes.readBacks);
         cosigner = new Cosigner(shards, proofs, lanes, trimming);
         outdated = new OutdatedLogs(shards, proofs, publisher, lanes);
+        queue = new CutQueue(lanes);
+        certifier = new Certifier(shards, proofs, trimming, this::takeTurnAfterNextEntry);
+        pacer = new AppendPacer(shards, trimming);
+        trials = new StoreTrials(shards);
     }
 
     public @Nullable Rejection receive(int from, Message.ForArchive message) {
@@ -132,10 +103,8 @@ public final class Archiver {
             }
             case Message.CertifySeal sealed -> {
                 Unarchived backlog = led.get(shard.id);
-                Unarchived.Proposal proposal = backlog == null ? null : backlog.proposal;
-                if (proposal != null && sealed.statement().equals(proposal.statement)) {
-                    proposal.seals.put(from, sealed.seal());
-                    certify(shard, proposal);
+                if (backlog != null) {
+                    certifier.onSeal(shard, backlog, from, sealed);
                 }
             }
             case Message.BaseOffer offer -> trimming.onOffer(shard, from, offer);
@@ -147,6 +116,14 @@ public final class Archiver {
             case Message.ReadBack news -> trimming.readBack.onNews(shard, news);
         }
         return null;
+    }
+
+    public void onRoom(int from, Message.DiskRoom room) {
+        trimming.filling.onRoom(from, room.bytes());
+    }
+
+    public void onTrial(int from, Message.StoreTrial trial) {
+        trials.onTrial(from, trial);
     }
 
     /** Completes once the archive has all that the shard had committed anywhere before now. Only a leader can. */
@@ -182,7 +159,7 @@ public final class Archiver {
     public void eachSecond() {
         ObjectStore store = loop.platform.archive();
         if (store == null) {
-            paceAppends(List.of());
+            pacer.eachSecond(Map.of());
             return;
         }
         boolean moved = lastStore != null && !store.equals(lastStore);
@@ -194,6 +171,7 @@ public final class Archiver {
             outdated.archiveMoved();
         }
         shards.histories.health.eachSecond();
+        trials.eachSecond(store);
         lanes.eachSecond();
         trimming.eachSecond();
         wipe.eachSecond();
@@ -208,49 +186,23 @@ public final class Archiver {
         });
         List<HostedShard> leading = shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && leads(shard))
                 .toList();
-        leading.forEach(this::pursueProposal);
+        leading.forEach(shard -> certifier.pursue(shard, backlog(shard)));
         leading.forEach(shard -> lookOn(shard, backlog(shard)));
         scrubber.eachSecond(leading);
-        paceAppends(leading);
-        proposals = (int) led.values().stream().filter(backlog -> backlog.proposal != null).count();
-        if (turns.isEmpty()) {
-            leading.forEach(shard -> turns.add(shard.id));
-        }
+        pacer.eachSecond(led);
+        queue.eachSecond(leading, (int) led.values().stream().filter(backlog -> backlog.proposal != null).count());
         proceed();
     }
 
-    private void paceAppends(List<HostedShard> leading) {
-        long leastSlack = Math.max(LEAST_SLACK_VOLUMES * volumeBytes(), loop.settings.queueBytes());
-        ArchivePace pace = shards.fairQueue.archivePace;
-        pace.review(dueBytes(leading.stream()), dueBytes(leading.stream().filter(shard -> backlog(shard).isStuck())),
-                Math.max(leastSlack, trimming.keptBytes() / SLACK_PARTS), shards.histories.health.hasOutage(),
-                loop.now());
-        if (pace.holdsBack(loop.now())) {
-            if (!loop.alarms().contains(BEHIND)) {
-                loop.alarm(BEHIND);
-            }
-        } else {
-            loop.mended(BEHIND);
-        }
-    }
-
-    /** A shard that keeps up has one volume under way, and one that fills. */
-    private long dueBytes(Stream<HostedShard> leading) {
-        return leading.mapToLong(shard -> Math.max(0,
-                backlog(shard).look.size().bytes() - (trimming.isOverdue(shard.id) ? 0 : 2 * volumeBytes()))).sum();
-    }
-
     private void takeTurn(int shard) {
-        if (turns.size() <= 2 * led.size()) {
-            turns.add(shard);
-        }
+        queue.add(shard, led.size());
         proceed();
     }
 
     private void proceed() {
         ObjectStore store = loop.platform.archive();
-        while (store != null && publisher.isReady() && (isLineMoving() || !turns.isEmpty())) {
-            HostedShard shard = shards.get(isLineMoving() ? line.removeFirst() : turns.remove());
+        while (store != null && publisher.isReady() && queue.hasNext()) {
+            HostedShard shard = shards.get(queue.next());
             if (shard != null && leads(shard) && !backlog(shard).isWorking
                     && loop.now() - backlog(shard).retryAt >= 0) {
                 work(shard, backlog(shard), new ShardObjects(store, loop.cluster(), shard.id));
@@ -258,23 +210,15 @@ public final class Archiver {
         }
     }
 
-    private boolean isLineMoving() {
-        return !line.isEmpty() && mayCutIn(lanes.cuts);
-    }
-
-    private boolean mayCutIn(Lane lane) {
-        return proposals + cutting < MOST_PROPOSALS && (lane.equals(lanes.smallCuts) || lane.isIdle());
-    }
-
     /** Starts the shard's next job, if it has one. */
     private void work(HostedShard shard, Unarchived backlog, ShardObjects objects) {
         ArchiveCertificate newest = shard.replica.log().archived();
-        if (backlog.proposal != null && !backlog.proposal.base.previous().equals(baseOf(newest))) {
-            shards.fairQueue.archivePace.archived(backlog.proposal.weight, loop.now());
+        if (backlog.proposal != null && !Certifier.isNext(backlog.proposal, newest)) {
+            pacer.onArchived(backlog.proposal.weight);
             backlog.proposal = null;
             backlog.abandoned = 0;
             backlog.nameIsSpoilt = false;
-            proposals--;
+            queue.onCertified();
         }
         if (newest != null && (!isPublished(backlog, newest) || backlog.readsAgain)) {
             boolean forFlush = backlog.readsAgain;
@@ -310,8 +254,7 @@ public final class Archiver {
         boolean small = !backlog.flushes.isEmpty() && backlog.look.size().bytes() < smallBytes / 4
                 && backlog.sweepsFrom() == Long.MAX_VALUE;
         Lane lane = small ? lanes.smallCuts : lanes.cuts;
-        if (!mayCutIn(lane)) {
-            line.add(shard.id);
+        if (!queue.admits(shard.id, lane)) {
             return;
         }
         backlog.dueThrough = backlog.dueThrough > through(newest)
@@ -344,7 +287,7 @@ public final class Archiver {
     }
 
     private void cut(Lane lane, HostedShard shard, Unarchived backlog, VolumeCutter cutter) {
-        cutting++;
+        queue.onCutBegun();
         run(lane, shard, backlog, () -> {
             try {
                 return cutter.get();
@@ -354,11 +297,11 @@ public final class Archiver {
                 }
                 throw failure;
             }
-        }, () -> cutting--, base -> {
-            proposals++;
+        }, queue::onCutEnded, base -> {
+            queue.onProposed();
             trimming.onCut(shard.id);
             backlog.proposal = new Unarchived.Proposal(base, cutter.weight(), loop.now());
-            pursueProposal(shard);
+            certifier.pursue(shard, backlog);
         });
     }
 
@@ -470,76 +413,6 @@ public final class Archiver {
         return backlog.look.hasEvent()
                 ? Math.max(seen, loop.platform.wallMillis() - backlog.look.firstEventMillis())
                 : 0;
-    }
-
-    private static Hash baseOf(@Nullable ArchiveCertificate certificate) {
-        return certificate == null ? Hash.ZERO : certificate.statement().base();
-    }
-
-    /** Asks for the seals that are missing. A move or a rotation may have made earlier ones useless. */
-    private void pursueProposal(HostedShard shard) {
-        Unarchived backlog = backlog(shard);
-        Unarchived.Proposal proposal = backlog.proposal;
-        RaftLog log = shard.replica.log();
-        if (proposal == null || !proposal.base.previous().equals(baseOf(log.archived()))) {
-            return;
-        }
-        long waited = loop.now() - proposal.madeAt;
-        if (waited > ABANDON_NANOS << Math.min(backlog.abandoned, MOST_DOUBLINGS) || !log.holds(proposal.base.end())) {
-            backlog.proposal = null;
-            backlog.abandoned++;
-            return;
-        }
-        Configuration members = log.committedConfiguration();
-        ArchiveStatement statement = new ArchiveStatement(shard.id, members.generation(), proposal.base.previous(),
-                proposal.base.end(), proposal.base.digest());
-        if (!statement.equals(proposal.statement)) {
-            proposal.statement = statement;
-            proposal.seals.clear();
-        }
-        if (certify(shard, proposal)) {
-            return;
-        }
-        if (!proposal.seals.containsKey(loop.self())) {
-            shards.host.seal(statement.digest(loop.cluster()), seal -> loop.later(() -> {
-                if (statement.equals(proposal.statement)) {
-                    proposal.seals.put(loop.self(), seal);
-                    certify(shard, proposal);
-                }
-            }));
-        }
-        // Each check reads the whole volume, so at first no more are asked than a majority needs, and they take turns.
-        // A full member takes no entries, and so cannot judge.
-        List<Integer> others = new ArrayList<>(members.voters());
-        others.removeIf(node -> node == loop.self());
-        Collections.rotate(others, (int) proposal.base.attempt());
-        boolean asksAll = trimming.isOutOfRoom(shard)
-                || waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
-        others.stream()
-                .sorted(Comparator
-                        .comparing(node -> !shards.failureDetector.reachable(node) || shards.host.diskFull(node)))
-                .limit(asksAll ? Shards.MAX_MEMBERS : Shards.majority(members.voters().size()) - 1)
-                .filter(node -> !proposal.seals.containsKey(node))
-                .forEach(node -> shards.host.send(node, new Message.CertifyRequest(shard.id, statement)));
-    }
-
-    /** Returns whether the seals are a majority, which the replica is then asked to commit. */
-    private boolean certify(HostedShard shard, Unarchived.Proposal proposal) {
-        Configuration members = shard.replica.log().committedConfiguration();
-        proposal.seals.values().removeIf(seal -> !members.voters().contains(seal.node()) || !members.honours(seal)
-                || proofs.isRetired(seal));
-        ArchiveStatement statement = proposal.statement;
-        if (statement == null || statement.generation() != members.generation() || shard.isDropped()
-                || proposal.seals.size() < Shards.majority(members.voters().size())) {
-            return false;
-        }
-        if (trimming.isOutOfRoom(shard) && proposal.seals.size() < members.voters().size()
-                && loop.now() - proposal.madeAt < TRIM_NANOS) {
-            return false;
-        }
-        shard.replica.certify(new ArchiveCertificate(statement, List.copyOf(proposal.seals.values())));
-        takeTurnAfterNextEntry(shard);
-        return true;
     }
 
     public ArchiveReport report() {

@@ -48,6 +48,13 @@ record Retention(long bytes, long sinceMillis) {
         return (long) Math.max(0, kept - GIVEN_UP_FOR_EXCESS * excess);
     }
 
+    /** What is free, if the log has outgrown what any trim would leave of it. */
+    static long roomIfFilling(Trims trims) throws IOException {
+        long room = trims.roomBytes();
+        long log = trims.logBytes();
+        return log > CROWDED_SHARE * room ? Math.max(0, room - log) : FillingDisks.NOT_FILLING;
+    }
+
     /**
      * @param wanted the end of a stored run that is certified and need not be kept, or 0
      * @param most how far a trim may go, if the same volume reaches there

@@ -40,6 +40,7 @@ final class TrimSchedule {
     final ReadBackIndex readBack;
     final BaseOffers offers;
     final EarlierSkips earlierSkips;
+    final FillingDisks filling;
     private final LastReadings lastReadings;
     private final ArchiveReserve reserve;
     /** The shards whose unarchived events are as old as what is trimmed. */
@@ -50,6 +51,7 @@ final class TrimSchedule {
     private boolean looking;
     private long deletions;
     private volatile long keptBytes = Long.MAX_VALUE;
+    private volatile long ownRoom = FillingDisks.NOT_FILLING;
 
     TrimSchedule(ShardSet set, Proofs proofs, Publisher publisher, LostObjects lostObjects, Scrubber scrubber,
             Lanes lanes) {
@@ -60,6 +62,7 @@ final class TrimSchedule {
         installer = new BaseInstaller(set, publisher, lostObjects, readBack, lastReadings, lanes);
         earlierSkips = new EarlierSkips(set, readBack);
         offers = new BaseOffers(set, proofs, readBack, earlierSkips, scrubber);
+        filling = new FillingDisks(set);
         reserve = new ArchiveReserve(loop, publisher, lanes.reserve);
         set.host.trimWith(offers::offer, earlierSkips::allowMove);
         set.deleteOnlyOn(lastReadings);
@@ -113,6 +116,7 @@ final class TrimSchedule {
         earlierSkips.eachSecond();
         offers.eachSecond();
         reserve.eachSecond();
+        filling.eachSecond(ownRoom);
         if (set.failureDetector.anyDiskFull()) {
             // A full member takes no entries, so it would never hear of the certificates that could empty it.
             set.all().stream().filter(shard -> shard.replica.leads())
@@ -148,6 +152,7 @@ final class TrimSchedule {
         try {
             Retention retention = Retention.of(loop, set.histories.headsBudget);
             keptBytes = retention.bytes();
+            ownRoom = Retention.roomIfFilling(loop.store.trims());
             for (Asked each : asked) {
                 try {
                     verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified));

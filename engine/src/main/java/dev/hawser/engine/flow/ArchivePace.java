@@ -3,7 +3,7 @@ package dev.hawser.engine.flow;
 /**
  * Holds a leader's appends to the rate at which it archives, once a working archive has fallen too far behind them. Each volume earns
  * credit, which appends spend evenly over the next few seconds. Slowing them cannot help an archive that has stopped, so what gathers
- * meanwhile is tolerated for as long as it then shrinks. On the loop.
+ * meanwhile is tolerated for as long as it then shrinks. Appends are also held to the room on disks whose trims are behind. On the loop.
  */
 public final class ArchivePace {
     private static final double SECOND_NANOS = 1e9;
@@ -11,6 +11,10 @@ public final class ArchivePace {
     /** Appends get a little less than is archived, so that the backlog shrinks. */
     private static final double EARNED_PART = 0.9;
     private static final int SPENT_IN_SECONDS = 5;
+    /** The pace begins once the backlog has grown by this part of the slack from one volume to a later one. */
+    private static final int GROWTH_PARTS = 8;
+    /** Several leaders spend the same room, and trims give it back in large steps. */
+    private static final int ROOM_LASTS_SECONDS = 60;
     /** So that the largest append holds up the next for less than that may wait. */
     private static final long LEAST_BYTES_A_SECOND = 256 << 10;
     /** Unused time is kept for about two of the loop's ticks. */
@@ -21,6 +25,10 @@ public final class ArchivePace {
     private long tolerated;
     private long credit;
     private boolean isBehind;
+    private boolean hasArchived;
+    /** The least backlog that a volume has left since it passed the slack. A store that hangs fails no call at first, but leaves none. */
+    private long leastExcess = Long.MAX_VALUE;
+    private long room = Long.MAX_VALUE;
     private long archivedAt;
     private long nextAt;
     private long heldAt;
@@ -40,15 +48,31 @@ public final class ArchivePace {
     public void review(long backlog, long stuck, long slackBytes, boolean storeIsDown, long now) {
         slack = slackBytes;
         tolerated = storeIsDown || now - archivedAt >= STOPPED_NANOS ? backlog : Math.min(tolerated, backlog);
-        isBehind = backlog - stuck > tolerated + slack;
-        if (!isBehind) {
-            credit = slack;
-            nextAt = now;
+        long due = backlog - stuck;
+        if (due <= tolerated + slack) {
+            isBehind = false;
+            leastExcess = Long.MAX_VALUE;
+        } else if (hasArchived) {
+            leastExcess = Math.min(leastExcess, due);
+            isBehind |= due - leastExcess > slack / GROWTH_PARTS;
         }
+        hasArchived = false;
+        credit = isBehind ? credit : slack;
+        nextAt = paces() ? nextAt : now;
+    }
+
+    /** Takes what is left of the disks that commits need, or {@link Long#MAX_VALUE} if those are not filling */
+    public void setRoom(long bytes) {
+        room = bytes;
+    }
+
+    private boolean paces() {
+        return isBehind || room != Long.MAX_VALUE;
     }
 
     public void archived(long bytes, long now) {
         archivedAt = now;
+        hasArchived = true;
         credit = Math.min(slack, credit + (long) (EARNED_PART * bytes));
     }
 
@@ -59,14 +83,15 @@ public final class ArchivePace {
 
     /** For an append that waits if not. */
     boolean allows(long now) {
-        boolean holds = isBehind && now - nextAt < 0;
+        boolean holds = paces() && now - nextAt < 0;
         heldAt = holds ? now : heldAt;
         return !holds;
     }
 
     void proposed(long bytes, long now) {
-        if (isBehind) {
-            long rate = Math.max(LEAST_BYTES_A_SECOND, credit / SPENT_IN_SECONDS);
+        if (paces()) {
+            long rate = Math.max(LEAST_BYTES_A_SECOND,
+                    Math.min(isBehind ? credit / SPENT_IN_SECONDS : Long.MAX_VALUE, room / ROOM_LASTS_SECONDS));
             nextAt = now + Math.max(nextAt - now, -SAVED_NANOS) + (long) (bytes * SECOND_NANOS / rate);
             credit = Math.max(0, credit - bytes);
         }

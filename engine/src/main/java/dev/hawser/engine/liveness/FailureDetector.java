@@ -307,6 +307,11 @@ public final class FailureDetector {
         return node == loop.self() ? own : node < heartbeats.length ? heartbeats[node] : null;
     }
 
+    /** Whether the archive's store fails this node, and answers most of its peers. */
+    public void setLacksStore(boolean lacks) {
+        selfCheck.lacksStore = lacks;
+    }
+
     public ClientAccess clientAccess() {
         return clientAccess;
     }

@@ -16,6 +16,7 @@ public enum NodeHealth {
     DISK_FULL(Standing.CANNOT_SERVE, "its disk is full"), //
     CLIENT_PORT(Standing.CANNOT_SERVE, "its client port does not answer"), //
     FAILED_REQUEST(Standing.CANNOT_SERVE, "a request met an unexpected error"), //
+    NO_STORE(Standing.CANNOT_SERVE, "it cannot reach the archive's store, which its peers can"), //
     SLOW(Standing.SLOW, "appends take far longer there than at its peers"), //
     BEHIND(Standing.ABLE, "work is queueing"), //
     STARTING(Standing.ABLE, "it has just started, or was cut off"), //
@@ -23,7 +24,7 @@ public enum NodeHealth {
 
     /** By their numbers in a heartbeat. The release before has three kinds of slow, and two of behind. */
     static final List<NodeHealth> BY_NUMBER = List.of(UNLINKED, SILENT, DEAF, LOOP_STUCK, DISK_STUCK, DISK_FULL,
-            CLIENT_PORT, FAILED_REQUEST, SLOW, SLOW, SLOW, BEHIND, BEHIND, STARTING, WELL);
+            CLIENT_PORT, FAILED_REQUEST, SLOW, SLOW, SLOW, BEHIND, BEHIND, STARTING, WELL, NO_STORE);
 
     /** What a node is fit for, worst first. */
     public enum Grade {

@@ -12,6 +12,7 @@ final class SelfCheck {
     private final LeaderScore score;
     private final Room room;
     private final Backoff unfit;
+    boolean lacksStore;
     private long settledAt;
     private long checkedAt;
     private long congestedUntil;
@@ -66,6 +67,8 @@ final class SelfCheck {
             return NodeHealth.DISK_FULL;
         } else if (held != NodeHealth.WELL) {
             return held;
+        } else if (lacksStore) {
+            return NodeHealth.NO_STORE;
         } else if (score.isSlow()) {
             return NodeHealth.SLOW;
         } else if (loop.now() - settledAt < 0) {

@@ -208,6 +208,8 @@ public final class Gate {
             // These only time a link.
             case Message.Trial trial -> trial.padding().length > Message.Trial.MOST_BYTES ? Rejection.MALFORMED : null;
             case Message.TrialEcho _ -> null;
+            // It only steers hand-overs.
+            case Message.StoreTrial _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
                 null;
@@ -215,8 +217,8 @@ public final class Gate {
             case Message.RollCall _,Message.RollAnswer _ -> null;
             // These only choose between two refusals.
             case Message.CommitRequest _,Message.CommitAnswer _ -> null;
-            // These only pace a copy.
-            case Message.SliceEnd _,Message.Credit _ -> null;
+            // These only pace a copy, or appends.
+            case Message.SliceEnd _,Message.Credit _,Message.DiskRoom _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };

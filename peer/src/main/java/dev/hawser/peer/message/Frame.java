@@ -183,6 +183,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case DirectoryHistory m -> m.history().write(out.u8(67)).bool(m.served());
             case Message.ApprovalRequest m -> startRuling(104, m, out).optional(m.order(), EraseOrder::write);
             case Message.Approval m -> m.seal().write(startRuling(105, m, out));
+            case Message.DiskRoom m -> out.u8(112).number(m.bytes());
+            case Message.StoreTrial m -> out.u8(113).bool(m.passed());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -237,6 +239,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 9 -> new CheckpointMessage(Shards.read(in), Checkpoint.read(in));
             case 10 -> new RepairRequest(Shards.read(in), in.number());
             case 11 -> new RepairResponse(Shards.read(in), entries.readBatch(in));
+            case 112 -> new Message.DiskRoom(in.number());
+            case 113 -> new Message.StoreTrial(in.bool());
             case 12 -> new Pull(in.number());
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));

@@ -247,6 +247,12 @@ public sealed interface Message {
     record ReadBack(int shard, ArchiveLocation store, boolean again, long after,
             LogPosition end) implements ForArchive {}
 
+    /** The sender's trims are behind, and its disk has so much room left. From level 5. */
+    record DiskRoom(long bytes) implements Message {}
+
+    /** Whether the sender's trial of the archive's store has passed. If not, it asks the receiver to make one. From level 5. */
+    record StoreTrial(boolean passed) implements Message {}
+
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}.
      *

@@ -159,6 +159,10 @@ public final class Liar implements Watcher {
                 claimLost(boot, to, batch);
                 claimOrdered(boot, to, batch);
             }
+            if (world.history.directory().level() >= Build.FIFTH_LEVEL) {
+                sent(boot, to, new Message.DiskRoom(1));
+                sent(boot, to, new Message.StoreTrial(true));
+            }
             Id128 roll = new Id128(batch.shard(), batch.first().index());
             sent(boot, to, new Message.Trial(1, new byte[]{4}));
             sent(boot, to, new Message.TrialEcho(1));

@@ -56,6 +56,16 @@ class ArchivePaceTest {
         });
     }
 
+    /** No call has failed yet, so the node does not know of an outage. */
+    @Test
+    void norDoesAStoreThatHangs() {
+        play((s, leader) -> {
+            leader.boot().delayArchiveTask(3, 6 * SECOND);
+            append(s, leader, 8 * SECOND);
+            assertFalse(hasAlarm(s, leader));
+        });
+    }
+
     @Test
     void aShardThatNoMemberCertifiesIsSoonSlowedNoMore() {
         play((s, leader) -> {
@@ -63,6 +73,42 @@ class ArchivePaceTest {
             append(s, leader, 6 * SECOND);
             s.run(15 * SECOND);
             assertTrue(append(s, leader, 2 * SECOND) > 2 * SECOND / PERIOD * 3 / 4);
+        });
+    }
+
+    /** The leader has room, and every volume is certified at once. */
+    @Test
+    void membersWhoseTrimsFallBehindSlowTheirLeaderBeforeTheirDisksFill() {
+        playWithSlowTrims(2, (s, leader) -> {
+            append(s, leader, 12 * SECOND);
+            assertTrue(hasAlarm(s, leader));
+        });
+    }
+
+    @Test
+    void oneThatTheMajorityCanDoWithoutSlowsNothing() {
+        playWithSlowTrims(1, (s, leader) -> {
+            Machine slow = Archiving.followers(s).getFirst();
+            for (int seconds = 0; seconds < 30 && !Archiving.isFull(slow); seconds++) {
+                append(s, leader, SECOND);
+            }
+            assertTrue(Archiving.isFull(slow));
+            assertFalse(hasAlarm(s, leader));
+        });
+    }
+
+    private static void playWithSlowTrims(int followers, BiConsumer<Stage, Machine> script) {
+        Stage.play(1, Archiving.THREE_OF_SIX, s -> {
+            SlowOldVolumes store = new SlowOldVolumes(s.world, 40 * MILLI);
+            s.nodes.forEach(node -> node.ownStore = store);
+            new Archivist(s.world, s.operator).setArchive();
+            s.recover();
+            Archiving.followers(s).subList(0, followers)
+                    .forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + (16 << 20)));
+            script.accept(s, s.leader(members(s)));
+            store.delayNanos = 0;
+            s.within(60 * SECOND, "the alarm ends", () -> members(s).stream().noneMatch(node -> hasAlarm(s, node)));
+            members(s).forEach(member -> member.disk.setCapacity(Long.MAX_VALUE));
         });
     }
 

@@ -1,0 +1,11 @@
+# A leader without the store never handed over
+
+- **Found by.** A model tester of the core, as a lead. The simulator then showed it.
+- **How it showed.** One node lost its mount. The shards that it led were never archived again, though all other members had the store. So no member trimmed them, and their erasures stayed unknown.
+- **Cause.** Only a leader archives, and a node's verdict on itself did not count the store.
+- **Fix.** From level 5 a node whose calls fail lists an empty folder each second, and has its peers do the same (`StoreTrials`). Once most of theirs have passed for 10 s and none of its own, it follows only. Leaders ask it last for a seal.
+- **Not chosen.** Going by each node's own trouble. Nodes meet a shared outage at different times, and one that leads nothing meets none, so the shards would pile up there.
+- **What went wrong.** At first the new leader asked the old one for its seal, and waited 15 s for each such volume.
+- **Tests.** `LeaderWithoutStoreTest`; planted as `leader-without-the-store-stays` and `every-outage-moves-leaders`.
+- **Cost.** In an outage, one call to the store a second at each node, and a small message to each peer.
+- **Left.** A node that can list the store but not write to it keeps its shards, with an alarm. A trial that writes would have to be told from a store that is full for all.
