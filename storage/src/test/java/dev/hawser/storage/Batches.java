@@ -22,6 +22,7 @@ import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.wire.WireWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -92,6 +93,14 @@ final class Batches {
     /** One event of the stream "s", whose versions are the shard's indexes. */
     SealedBatch next(int shard, LogPosition after, int bytes) {
         return of(shard, Math.max(1, after.term()), after, List.of(eventBatch("s", after.index() + 1, 1, bytes)));
+    }
+
+    /** The same with a time of its own, which no other event has. */
+    SealedBatch nextWithOwnTime(int shard, LogPosition after) {
+        Event event = eventBatch("s", 1, 1, 100).unsequenced().events().getFirst()
+                .withOccurredAt(Instant.ofEpochMilli(random.nextLong(1L << 40, 1L << 41)));
+        return of(shard, Math.max(1, after.term()), after, List.of(new EventBatch(after.index() + 1, 0,
+                new UnsequencedAppend(TENANT, "tenant", "s", Id128.random(random), List.of(event)))));
     }
 
     static SealedBatch of(int shard, long term, LogPosition after, List<? extends Body> bodies) {

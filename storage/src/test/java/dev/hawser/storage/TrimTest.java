@@ -7,18 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Rulings;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.catalog.Manifest;
+import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -581,6 +584,52 @@ class TrimTest {
         }
     }
 
+    @Test
+    void aFeedByTimeFindsWhatAWipeKeepsOfASpan() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        List<SealedBatch> written = new ArrayList<>();
+        while (logs.getFirst().size() < 8) {
+            appendOverAnother(s, 0, written);
+        }
+        trim(s, 0, 5);
+        s.tick(2);
+        s.store.wipe(Set.of(0));
+        s.tick(3);
+        assertEquals(5, s.store.trims().goneThrough(0));
+        checkGone(s, written);
+        for (SealedBatch kept : logs.getFirst().subList(5, 8)) {
+            long occurred = occurredMillis(kept);
+            assertTrue(s.store.skipTo(0, new Sought(Batches.TENANT, occurred, occurred), 6) <= kept.firstIndex());
+        }
+    }
+
+    /** An earlier release's wipe left the index as it was, and its snapshot ends a byte sooner. */
+    @Test
+    void anEarlierReleasesWipeIsMadeAgain() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        appendOverAnother(s, 0, new ArrayList<>());
+        trim(s, 0, 2);
+        s.tick(2);
+        s.store.wipe(Set.of(0));
+        s.tick(3);
+        s.disk.kill();
+        byte[] saved = s.disk.contents(Manifest.FILE);
+        int length = saved.length - Long.BYTES - 1;
+        WholeFiles.replace(s.disk.mount(), Manifest.FILE, ByteBuffer.allocate(length + Long.BYTES).put(saved, 0, length)
+                .putLong(Checksums.crc(ByteBuffer.wrap(saved), 0, length)).array());
+        List<String> index = s.files("index-");
+        s.start();
+        assertEquals(index, s.files("index-"));
+        assertEquals(0, s.store.trims().goneThrough(0));
+        s.store.wipe(Set.of(0));
+        s.tick(3);
+        assertEquals(2, s.store.trims().goneThrough(0));
+    }
+
+    private static long occurredMillis(SealedBatch batch) {
+        return Objects.requireNonNull(batch.first().events().getFirst().event().occurredAt()).toEpochMilli();
+    }
+
     /** Some entries take the place of one that never commits. */
     private void appendOverAnother(SteppedStore s, int shard, List<SealedBatch> written) {
         List<SealedBatch> log = logs.get(shard);
@@ -588,7 +637,7 @@ class TrimTest {
             append(s, shard);
         }
         do {
-            written.add(batches.next(shard, log.getLast().end(), 100));
+            written.add(batches.nextWithOwnTime(shard, log.getLast().end()));
             s.store.append(written.getLast());
         } while (random.nextInt(10) == 0);
         log.add(written.getLast());
@@ -600,8 +649,12 @@ class TrimTest {
                 .map(name -> new String(s.disk.contents(name), StandardCharsets.ISO_8859_1))
                 .collect(Collectors.joining());
         for (SealedBatch batch : written) {
+            long occurred = occurredMillis(batch);
+            Stream<byte[]> traces = Stream.concat(Stream.of(SteppedStore.payload(batch)),
+                    Stream.of(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN)
+                            .map(order -> ByteBuffer.allocate(Long.BYTES).order(order).putLong(occurred).array()));
             assertFalse(batch.firstIndex() <= s.store.trims().goneThrough(batch.shard())
-                    && files.contains(new String(SteppedStore.payload(batch), StandardCharsets.ISO_8859_1)),
+                    && traces.anyMatch(trace -> files.contains(new String(trace, StandardCharsets.ISO_8859_1))),
                     "entry " + batch.firstIndex() + " of shard " + batch.shard());
         }
     }

@@ -135,7 +135,7 @@ class RemovedAnswersTest {
                     }
                 }
             }
-            KnownBug.shows("but was: <[index]>", () -> assertEquals(Set.of(), kinds));
+            assertEquals(Set.of(), kinds);
         }
     }
 

@@ -37,6 +37,11 @@ public final class Catalog {
             return live;
         }
 
+        Image unwiped() {
+            return new Image(address, nextIncarnation, replicas, directoryRecords, garbageEstimator,
+                    Residue.Image.UNKNOWN);
+        }
+
         void write(WireWriter out) {
             out.number(address).number(nextIncarnation).list(replicas, StoredReplica.Image::write);
             garbageEstimator.write(out.list(directoryRecords, (directoryRecord, to) -> to.number(directoryRecord)));

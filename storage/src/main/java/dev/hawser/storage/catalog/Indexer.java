@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the index's files and the snapshot in step with the log. The recorder hands over; one task does the I/O. */
@@ -120,6 +121,22 @@ public final class Indexer {
             files.deleteAllBut(manifestTables);
         }
         return true;
+    }
+
+    /**
+     * Begins to rid the files of what the snapshot has as dead, since rows have the times at which events occurred. Returns false if it
+     * cannot yet: the backlog's rows may be of entries that have been trimmed since they were read.
+     */
+    public boolean beginWipe() {
+        if (backfill == null) {
+            files.rewriteKeys();
+        }
+        return backfill == null;
+    }
+
+    /** Whether the files from before that have all been deleted. */
+    public boolean isWiped() {
+        return Stream.concat(manifestTables.stream(), files.layouts().stream()).noneMatch(files::isStale);
     }
 
     /** Returns whether it did anything. */

@@ -34,6 +34,8 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
         out.list(tables, TableLayout::write).list(segments,
                 (segment, to) -> to.number(segment.base()).number(segment.compactions()).number(segment.fileBytes()));
         backlog.write(out);
+        // The last release reads no further, and its wipes spare the index. So without this, nothing counts as wiped.
+        out.bool(true);
         out.i64(Checksums.crc(ByteBuffer.wrap(out.array()), 0, out.size()));
         WholeFiles.replace(disk, FILE, out.toBytes());
     }
@@ -57,13 +59,19 @@ public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Seg
             return null;
         }
         return switch (in.u8()) {
-            case FORMAT -> new Manifest(Catalog.Image.read(in, false, true, BatchSummary::read),
-                    in.list(Integer.MAX_VALUE, TableLayout::read),
-                    readSegments(in), Backlog.read(in));
+            case FORMAT -> read(in, checkAt);
             case FORMAT_WITHOUT_TENANTS -> readOld(in, true, readBack);
             case FORMAT_WITHOUT_NAMES -> readOld(in, false, readBack);
             default -> null;
         };
+    }
+
+    private static Manifest read(WireReader in, int end) {
+        Catalog.Image catalog = Catalog.Image.read(in, false, true, BatchSummary::read);
+        List<TableLayout> tables = in.list(Integer.MAX_VALUE, TableLayout::read);
+        List<Segment> segments = readSegments(in);
+        Backlog backlog = Backlog.read(in);
+        return new Manifest(in.position() < end ? catalog : catalog.unwiped(), tables, segments, backlog);
     }
 
     private static Manifest readOld(WireReader in, boolean withNames, UnaryOperator<BatchSummary> readBack) {

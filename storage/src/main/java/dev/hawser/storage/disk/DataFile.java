@@ -6,6 +6,8 @@ import java.util.stream.Stream;
 public enum DataFile {
     /** Segments, and good copies of their damaged records. A wipe writes them again. */
     LOG("log-.+|patch-.+"),
+    /** Their rows have the times at which events occurred. A wipe writes them again. */
+    INDEX("(index-.+|snapshot)(\\.unfinished)?"),
     /** Heads, which have ids. They go when the replica takes a swept base. */
     HEADS("heads-.+"),
     /** A cache of the archive's tables, heads among them. A wipe deletes it, and so does a purge's last step. */
@@ -15,8 +17,7 @@ public enum DataFile {
     /** Events that may be nowhere else. A purge names them, and fails. */
     SET_ASIDE("set-aside"),
     /** These have at most names, positions and keyed hashes. */
-    WITHOUT_EVENTS(
-            "(index-.+|snapshot|anchor|genesis|searched|last-start|lock|(last-|archive-)?reserve)(\\.unfinished)?");
+    WITHOUT_EVENTS("(anchor|genesis|searched|last-start|lock|(last-|archive-)?reserve)(\\.unfinished)?");
 
     /** As a pattern. */
     public final String names;

@@ -60,6 +60,8 @@ public final class IndexFiles {
     private long purgeDueAt = Long.MAX_VALUE;
     /** The first part of a purge. */
     private @Nullable LiveCount counting;
+    /** The files of keys with lower numbers are to be written again. */
+    private long staleBelow;
 
     public IndexFiles(Disk disk, DiskState state, Index index, long secret, StoreSettings settings) {
         this.disk = disk;
@@ -172,12 +174,27 @@ public final class IndexFiles {
             }
         }
         if (counting == null && !merges.containsKey(PURGE)) {
-            List<IndexTable> inputs = purges.choose(index.view(), live);
+            List<IndexTable> dead = purges.choose(index.view(), live);
+            List<IndexTable> inputs = !dead.isEmpty()
+                    ? dead
+                    : tables.stream().filter(table -> isStale(table.layout) && areFree(List.of(table))).limit(1)
+                            .toList();
             counting = inputs.isEmpty() ? null : new LiveCount(inputs, live);
             purgeDueAt = counting == null ? Long.MAX_VALUE : Math.min(purgeDueAt, index.wordsAdded() + graceWords);
             noteWhenDue();
         }
         return !merges.isEmpty() || counting != null;
+    }
+
+    /** Has each file of keys that has been begun written again, with only the rows that are live from now on. */
+    public void rewriteKeys() {
+        counting = null;
+        staleBelow = builders.nextId;
+    }
+
+    /** Whether it is one of those. */
+    public boolean isStale(TableLayout layout) {
+        return layout.kind() == TableLayout.Kind.KEYS && layout.id() < staleBelow;
     }
 
     private boolean areFree(List<IndexTable> inputs) {

@@ -49,6 +49,14 @@ public final class LiveRows {
         };
     }
 
+    /** A live row may sum up trimmed entries too, whose times it must not keep. */
+    void forgetTrimmed(Section section, long[] rows, int at) {
+        if (section == Section.TENANTS && rows[at + TenantRows.FIRST_INDEX] <= trimmed((int) rows[at + 1])) {
+            rows[at + TenantRows.LEAST_TIME] = Long.MIN_VALUE;
+            rows[at + TenantRows.GREATEST_TIME] = Long.MAX_VALUE;
+        }
+    }
+
     private boolean isLive(long place) {
         long through = trimmed(Keys.incarnation(place));
         return through == 0 || (through != DROPPED && Keys.index(place, through) > through);

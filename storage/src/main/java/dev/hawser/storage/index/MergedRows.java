@@ -59,6 +59,7 @@ final class MergedRows implements TableBuilder.Rows {
         int least = least();
         Cursor cursor = cursors[least];
         if (!live.isAnyDead() || live.test(section, cursor.rows, cursor.at)) {
+            live.forgetTrimmed(section, cursor.rows, cursor.at);
             sink.add(cursor.rows, cursor.at);
         }
         advance(least);

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rids the log's files of some shards' dead entries: trimmed ones, replaced runs, and those of dropped replicas. Nothing says where
- * they are, so it reads every segment. It hands one that has any to the {@link Compactor}, and reads the result too.
+ * they are, so it reads every segment. It hands one that has any to the {@link Compactor}, and reads the result too. Last, it
+ * has the index written again.
  */
 public final class Wiper {
     /**
@@ -48,6 +49,7 @@ public final class Wiper {
     // Only the steps use these.
     private @Nullable ReadWindow window;
     private @Nullable Search search;
+    private boolean isAtIndex;
     private boolean isSaving;
 
     Wiper(Disk disk, LogFiles files, Log log, Recovery recovered, StoreSettings settings, Mender mender) {
@@ -119,6 +121,12 @@ public final class Wiper {
     }
 
     private boolean finish(Wipe done) throws IOException {
+        if (!isAtIndex) {
+            isAtIndex = indexer.beginWipe();
+            return isAtIndex;
+        } else if (!isSaving && !indexer.isWiped()) {
+            return false;
+        }
         if (!isSaving) {
             disk.delete(DataFile.SHELF.names);
             disk.syncFolder();
@@ -128,6 +136,7 @@ public final class Wiper {
             return true;
         }
         if (done.shards.stream().allMatch(shard -> goneThrough(shard) == catalog.residue.goneThrough(shard))) {
+            isAtIndex = false;
             isSaving = false;
             wipe = null;
         }
